@@ -40,7 +40,7 @@ Each figure is one run. Every job's count of cells was checked, and the referenc
 | | 492 | second | 411 | 0.50 | 6.1 | 3.7 | 0 |
 | | 490 | third | 383 | 0.4 to 0.5 | 1.5 to 7.6, by driver | 2.2 to 3.9 | 0 |
 
-An ingest's time counts from when it was due, so a slow one delays the next. In the 30 s after the second build's kill, the p99 was 7.0 s.
+Small jobs arrived at 55 a second, so the first run had about 10,000 jobs with its warm-up, and the two after restarts about 8,000 each. An ingest's time counts from when it was due, so a slow one delays the next. In the 30 s after the second build's kill, the p99 was 7.0 s.
 
 **A node does 43 to 48% of what it does among 57, where the target is 80%, and the p99 misses its target too.** The third build's warm run was worse than the second's. It had the lost machines, and 10 s of rest
 after the cold run where the other had up to two minutes. We did not show that those are the whole cause.

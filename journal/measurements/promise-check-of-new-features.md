@@ -8,13 +8,13 @@ One more client exports datasets and reads results over HTTP in every scenario, 
 
 ## What was found
 
-No answer was wrong, no acknowledged write was lost, and nobody read or wrote without the right. Two lesser faults were found, and both are mended. [The last run](#the-last-run) broke two limits on time, and those are not.
+No answer was wrong, no acknowledged write was lost, and nobody read or wrote without the right. Two lesser faults were found, and both are mended. [The last run](#the-last-run) broke two limits on time, and one of those is mended too.
 
 - **[Old versions forgot the job that saved them](../bugs/old-versions-forgot-their-saves.md)** (P98). `dataset show --snapshot` had an empty `made_by` once a later save had replaced that one.
 - **A revoked user was told to have the catalog recovered** (P92). Ten nodes refused the token, and five that were cut off had not heard of the revocation. The client passed over the ten as if they were dead,
   and exited with 3 after a minute. Both clients now give the refusal if no node that takes the token reaches the catalog, and more refuse it than take it.
   To believe any one refusal would be simpler, but one address of another federation would then fail commands during every election.
-- **An ingest through lanes is slow to get past a fault. This is not mended.** One of 75 million cells took 13 s undisturbed, on a machine at a load of 130 to 220. It took 33 s with three lanes killed, 34 s with its site wiped and restarted,
+- **An ingest through lanes is slow to get past a fault. This is mended only for a site that is cut off.** One of 75 million cells took 13 s undisturbed, on a machine at a load of 130 to 220. It took 33 s with three lanes killed, 34 s with its site wiped and restarted,
   66 s with its site dead, 87 s with four nodes frozen, and 130 s with its site cut off. It showed 98 or 100% for most of the last three. Each was timed once, and each was exact.
 
 ## Runs while the scenarios were written
@@ -29,7 +29,7 @@ They had one to three clients, beside the one that downloads, at loads of up to 
 | 6700c96d | 6105 | `healing`, `placed-mask`, `reused-summaries`, `lane-ingests` | 25, 141, 992 | None broken. `placed-mask` failed by itself, since it asked for a version before its driver's first. |
 | 6700c96d | 6106 | `catalog-backup` | 3, 15, 83 | None broken. The judge first failed on reads over HTTP of versions that the recovery undid. It now leaves those out. |
 | f3c9083d | 6107 | `parallel-fetches` | 6, 38, 242 | None broken. |
-| f3c9083d | 6108 | `tags-and-cancellations` | 7, 8, 20 | The scenario was wrong. Another client wrote just before the first tag, so version 10 was tagged, and 9 was rightly refused. |
+| f3c9083d | 6108 | `tags-and-cancellations` | 7, 8, 20 | The scenario was wrong. Another client wrote just before the first tag, so version 10 was tagged, and 9 was rightly refused. It now stops the other clients first, so it checks tags and cancellations without load. |
 | f3c9083d | 6109 | `saved-results` | 8, 36, 131 | **P98**: the scenario failed on the empty `made_by`. |
 | f3c9083d | 6110 | `placed-mask` | 8, 33, 200 | None broken. |
 | f3c9083d | 6111 | `lane-commits`, `healing-tangle`, `dead-disk`, `hung-disk`, `hung-leader-disk` | 41, 219, 1,044 | None broken. |

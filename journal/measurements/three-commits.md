@@ -58,6 +58,14 @@ Our own time limits stopped the first and the third before they printed anything
 Both sides were slower than in two runs of an earlier build with 20 s of warm-up, where the main job took 0.073 and 0.072 s, and the peer 0.102 and 0.084.
 The ratios there were 1.40 and 1.16 for `main`, 2.15 twice for `real`, 1.26 and 1.24 for `dense`, and 0.86 and 0.82 for `packed`. All four are lower now, and one run cannot tell the machine and the warm-up from the code.
 
+A further benchmark timed the main job alone with 20 s of warm-up, before the faster scan and on the final code, in turn. The machine had no AVX-512, and its host was busy during two of the runs. All were exact.
+**It shows no gain beyond the noise.**
+
+| | Trixel, s | the peer, s | Trixel's speed over it |
+|---|---|---|---|
+| `6700c96d` | 0.090, 0.072, 0.083 | 0.118, 0.137, 0.095 | 1.30, 1.91, 1.14 |
+| `5080f314` | 0.081, 0.114, 0.062 | 0.091, 0.108, 0.083 | 1.12, 0.95, 1.34 |
+
 ## Runs that failed
 
 - **The first try at the peers timed nothing**, since building and preparing the data passed our limit of eight minutes. The launcher's training run failed in that build, at `c6b71b2a`, and its log was lost.
