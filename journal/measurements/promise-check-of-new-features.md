@@ -84,3 +84,8 @@ Neither scenario was changed.
 `unlisted-hinted-copies` was caught again on this code, with 5 violations of `saved`. The other planted bugs were not tried again, though the chaos test's workload has changed since their runs.
 Of the 63 old scenarios, 15 ran only on f3c9083d, and 45 in none of the runs on this page.
 The judge caught all 32 planted lies in the history of seed 6209.
+
+## After the last mends
+
+The authors ran these scenarios, unchanged, on the final code (edcc57c7), with seeds 6301 to 6306 and two clients: `covered-loss`, `replaced-batch`, `timeouts`, `parallel-fetches`, `zarr-over-http`, `lane-commits`, `reused-summaries`, `during-split`, `large-stages`.
+They had 44 faults and 216 acknowledged writes, and compared 509 small answers and 494 large ones. No promise was broken.
