@@ -22,6 +22,8 @@ class Tally:
 
     def add(self, frame: ResultFrame) -> None:
         self._warnings = self._warnings or list(frame.warnings)
+        for alias in frame.joins:
+            self.counts.unmatched[alias] += 0
         if frame.HasField("total"):
             self._raise_usage(frame.total)
         if frame.HasField("done") and frame.done.chunk not in self.done_chunks:

@@ -190,6 +190,7 @@ final class ResultDownload {
         usage = UsageCounters.max(UsageCounters.sum(usage, bytesOf(frame)), frame.getTotal());
         savedVersion = Math.max(savedVersion, frame.getSavedVersion());
         warnings.addAll(frame.getWarningsList());
+        frame.getJoinsList().forEach(alias -> counts.putUnmatched(alias, counts.getUnmatchedOrDefault(alias, 0)));
         chunkCount = Math.max(chunkCount, frame.getChunking().getCount());
         hasStripes |= frame.getStripesCount() > 0;
         switch (frame.getContentCase()) {

@@ -280,7 +280,10 @@ public final class IngestPipeline implements AutoCloseable {
     /** The catalog knows where a lone unit is by its batch, and a step without bounds by its time. */
     private List<UnitExtent> extentsToRecord(Batch batch) {
         Schema schema = dataset.schema();
-        return batch.units().length > 1
+        return (batch.units().length > 1
+                                || batch.unitExtents().stream()
+                                        .anyMatch(extent ->
+                                                extent.detachedBounds().isPresent()))
                         && (schema.geometry() instanceof Geometry.Swath || schema.timing() == Schema.Timing.BOUNDED)
                 ? batch.unitExtents()
                 : List.of();

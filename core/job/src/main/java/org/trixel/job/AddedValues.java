@@ -55,6 +55,25 @@ record AddedValues(Job job, BiPredicate<Variable, Schema> isOfKind) {
         return takesDifference(aggregate.argument()) ? Stream.empty() : carriedBy(aggregate.argument());
     }
 
+    /** Those whose size passes through an entry's aggregates into its own. A difference of two such amounts has none. */
+    Stream<Value> keptBy(Expression entry) {
+        YieldPoint.offer();
+        return switch (entry) {
+            case Expression.Aggregated(int index) ->
+                Stream.of(job.aggregates().get(index))
+                        .filter(aggregate ->
+                                EntryDescriber.statisticInSameUnits(aggregate).isPresent())
+                        .flatMap(this::in);
+            case Expression.Binary(var operator, var left, var right)
+            when operator == BinaryOperator.SUBTRACT -> {
+                List<Value> added = keptBy(left).toList();
+                List<Value> subtracted = keptBy(right).toList();
+                yield added.isEmpty() ? subtracted.stream() : subtracted.isEmpty() ? added.stream() : Stream.empty();
+            }
+            default -> sizedOperands(entry).flatMap(this::keptBy);
+        };
+    }
+
     /** How its join combines partners, if those may be of several steps. */
     Optional<Reduce> reductionOverTime(Value value) {
         return reductionOf(value).filter(_ -> reachOf(value) > 0);
@@ -127,13 +146,18 @@ record AddedValues(Job job, BiPredicate<Variable, Schema> isOfKind) {
     /** The values whose size passes into a formula's, as that of a condition's operands does not. */
     private Stream<Value> carriedBy(Expression expression) {
         YieldPoint.offer();
+        return expression instanceof Value value
+                ? Stream.of(value).filter(this::isCarried)
+                : sizedOperands(expression).flatMap(this::carriedBy);
+    }
+
+    private static Stream<Expression> sizedOperands(Expression expression) {
         return switch (expression) {
-            case Value value -> Stream.of(value).filter(this::isCarried);
             case Expression.Binary binary when CONDITIONS.contains(binary.operator()) -> Stream.empty();
             case Expression.Unary unary
             when unary.operator() == UnaryOperator.MISSING || unary.operator() == UnaryOperator.NOT -> Stream.empty();
-            case Expression.If choice -> Stream.concat(carriedBy(choice.then()), carriedBy(choice.otherwise()));
-            default -> expression.operands().stream().flatMap(this::carriedBy);
+            case Expression.If choice -> Stream.of(choice.then(), choice.otherwise());
+            default -> expression.operands().stream();
         };
     }
 

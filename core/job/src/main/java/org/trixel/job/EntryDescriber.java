@@ -14,9 +14,11 @@ import org.trixel.model.work.YieldPoint;
 /** Works out the name for people, the units and the empty value of each entry of a job's result. */
 final class EntryDescriber {
     private final Job job;
+    private final EntryMarks marks;
 
     EntryDescriber(Job job) {
         this.job = job;
+        marks = new EntryMarks(job);
     }
 
     ResultLayout.Entry describe(ComputeEntry entry) {
@@ -35,14 +37,28 @@ final class EntryDescriber {
                         .getFirst();
                 String ofVariable = dataset.metadata().longName(variable.name());
                 String longName = ofVariable.isBlank() ? entry.text() : statistic.get() + " of " + ofVariable;
-                return new ResultLayout.Entry(entry.name(), entry.text(), longName, variable.units(), false, whenEmpty);
+                return new ResultLayout.Entry(
+                        entry.name(),
+                        entry.text(),
+                        longName,
+                        variable.units(),
+                        false,
+                        whenEmpty,
+                        marks.samplingOf(entry));
             }
         }
-        return new ResultLayout.Entry(entry.name(), entry.text(), "", bare instanceof Aggregate.Count, whenEmpty);
+        return new ResultLayout.Entry(
+                entry.name(),
+                entry.text(),
+                entry.text(),
+                "",
+                bare instanceof Aggregate.Count,
+                whenEmpty,
+                marks.samplingOf(entry));
     }
 
     /** The name of an aggregate whose value has its argument's units. */
-    private static Optional<String> statisticInSameUnits(Aggregate aggregate) {
+    static Optional<String> statisticInSameUnits(Aggregate aggregate) {
         return Optional.ofNullable(
                 switch (aggregate) {
                     case Aggregate.Min _ -> "min";

@@ -24,7 +24,9 @@ import org.trixel.job.join.Join;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultLayout;
@@ -139,6 +141,18 @@ public final class Job {
     /** The stage that one of the datasets which it names stands for, unless that is stored. */
     public Optional<Stage> stageOf(Dataset dataset) {
         return Optional.ofNullable(inputs.get(dataset.name()));
+    }
+
+    /** Whether {@link JobFormats#countsLoneColumnTwice} bears on it. */
+    public boolean regridsLoneColumnBilinearly() {
+        return driver().schema().geometry() instanceof RectilinearGrid grid
+                && grid.columns() == 1
+                && GridExtents.of(grid).wraps()
+                && spec().get("group")
+                        .get("regrid")
+                        .optional()
+                        .filter(method -> method.text().equals("bilinear"))
+                        .isPresent();
     }
 
     /** The stages that it names, and those that they name. Each comes after all that it names. */

@@ -19,6 +19,11 @@ public record JobFormats(int ofSnapshot, int ofPartials) {
         return hasEarlierRules(ofSnapshot);
     }
 
+    /** Whether bilinear regridding takes a zonal mean's one column as both its western and its eastern neighbour. */
+    public boolean countsLoneColumnTwice() {
+        return ofSnapshot < 8;
+    }
+
     boolean mayCutSpaceFirst() {
         return ofPartials >= 7;
     }

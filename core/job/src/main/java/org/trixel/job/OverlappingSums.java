@@ -46,7 +46,7 @@ public final class OverlappingSums {
         check.sums.all().forEach(check::check);
     }
 
-    private static boolean isSum(Variable variable, Schema schema) {
+    static boolean isSum(Variable variable, Schema schema) {
         String method = variable.sampling().method();
         return schema.accumulation().isPresent()
                 && (method.isEmpty() ? schema.isStatistic(variable) : method.endsWith("sum"));

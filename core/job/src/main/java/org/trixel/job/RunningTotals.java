@@ -63,11 +63,13 @@ public final class RunningTotals {
             throw new TrixelException(
                     ErrorCode.BAD_JOB,
                     "'%s.%s' holds running totals, and the job would add up several of their steps, which counts the"
-                            + " same amount many times. The job below adds what came in each step instead.%s\n%s",
+                            + " same amount many times. %s",
                     total.alias(),
                     offered.variable(),
-                    offered.caveat(),
-                    offered.from(job.spec(), entriesAdding(total)));
+                    offered.isSound()
+                            ? "The job below adds what came in each step instead.%s\n%s"
+                                    .formatted(offered.caveat(), offered.from(job.spec(), entriesAdding(total)))
+                            : "Take what came in each step first, in the job that reads the original totals.");
         }
     }
 

@@ -3,12 +3,18 @@ package org.trixel.job;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.trixel.job.group.CalendarPeriods;
 import org.trixel.job.group.FixedPeriods;
 import org.trixel.job.group.TimeGroups;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.TimeSampling;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -17,7 +23,7 @@ import org.trixel.model.time.TimeRange;
  * @param fingerprint equal for jobs that differ only in their own and their stages' {@code time}
  */
 public record SavedJob(Stage stage, String fingerprint) {
-    /** Refuses a job that could be no stage, or whose range starts or ends inside a period. */
+    /** Refuses a job that could be no stage, or whose range, or that of a stage that drives it, starts or ends inside a period. */
     public static SavedJob of(String dataset, Job job, String regionsGeoJson) {
         Hasher hasher = Hashing.sha256().newHasher();
         Map<String, Object> parts = withoutTime(job.spec());
@@ -35,26 +41,80 @@ public record SavedJob(Stage stage, String fingerprint) {
 
     /** @param origin the start of the first save's range, from which periods such as {@code 5d} count */
     public void checkWholePeriods(long origin) {
-        TimeGroups periods = stage.job().timeGroups();
-        if (!(periods instanceof CalendarPeriods || periods instanceof FixedPeriods)) {
+        if (stage.dataset().schema().isTimeless()) {
             return;
         }
-        TimeRange first = periods.stretchAround(range().start());
-        boolean isInStep = periods instanceof CalendarPeriods || (range().start() - origin) % first.length() == 0;
-        if (!isInStep || !first.span(periods.stretchAround(range().end() - 1)).equals(range())) {
-            throw stage.job()
-                    .spec()
-                    .get("time")
-                    .refusal(
-                            "the range starts or ends inside a period, which would be saved as if it were whole. Give whole periods%s.",
-                            periods instanceof FixedPeriods
-                                    ? ", counted from "
-                                            + stage.dataset()
-                                                    .schema()
-                                                    .calendar()
-                                                    .format(origin)
-                                    : "");
+        List<TimeGroups> periods = new ArrayList<>();
+        for (Job job : withDrivingStages()) {
+            TimeGroups own = job.timeGroups();
+            if (own instanceof CalendarPeriods || own instanceof FixedPeriods) {
+                // The outermost periods are the steps that are saved.
+                boolean countsFromOrigin = own instanceof FixedPeriods
+                        && periods.isEmpty()
+                        && own.range().start() == range().start();
+                if (countsFromOrigin
+                        && (range().start() - origin)
+                                        % own.stretchAround(range().start()).length()
+                                != 0) {
+                    throw partOfAPeriod(job, own, origin);
+                }
+                periods.add(own);
+            }
+            for (TimeGroups each : periods) {
+                if (cuts(own.range().start(), each) || cuts(own.range().end(), each)) {
+                    throw partOfAPeriod(job, each, origin);
+                }
+            }
         }
+    }
+
+    /** The saved job, the stage that drives it, the stage that drives that, and so on. */
+    private List<Job> withDrivingStages() {
+        return Stream.iterate(
+                        Optional.of(stage),
+                        Optional::isPresent,
+                        each -> each.map(Stage::job).flatMap(job -> job.stageOf(job.driver())))
+                .map(each -> each.orElseThrow().job())
+                .toList();
+    }
+
+    /** Whether a time lies inside one of those periods that pass into the result. */
+    private boolean cuts(long time, TimeGroups periods) {
+        if (time < periods.range().start() || time > periods.range().end()) {
+            return false;
+        }
+        long start = periods.stretchAround(time).start();
+        return start != time && (periods.equals(stage.job().timeGroups()) || range().contains(start));
+    }
+
+    private TrixelException partOfAPeriod(Job job, TimeGroups periods, long origin) {
+        return job.spec()
+                .get("time")
+                .refusal(
+                        "the range starts or ends inside a period, which would be saved as if it were whole. Give whole periods%s.",
+                        periods instanceof FixedPeriods
+                                ? ", counted from "
+                                        + stage.dataset().schema().calendar().format(origin)
+                                : "");
+    }
+
+    /** Whether its result can be stored in a dataset. One that an earlier release saved may lack some marks of its values. */
+    public boolean fits(Schema stored) {
+        return withoutMarks(stored).equals(withoutMarks(stage.dataset().schema()));
+    }
+
+    private static Schema withoutMarks(Schema schema) {
+        return new Schema(
+                schema.geometry(),
+                schema.timing(),
+                schema.calendar(),
+                schema.variables().stream()
+                        .map(each -> each.with(
+                                schema.timing() == Schema.Timing.BOUNDED
+                                                && each.sampling().isStatistic()
+                                        ? TimeSampling.MEAN
+                                        : TimeSampling.UNKNOWN))
+                        .toList());
     }
 
     private static Map<String, Object> withoutTime(JobSpec spec) {

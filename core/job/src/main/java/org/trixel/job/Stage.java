@@ -69,19 +69,28 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
         }
         List<ResultLayout.Entry> entries =
                 job.entries().stream().map(new EntryDescriber(job)::describe).toList();
-        // Steps that are stamped at their end keep those stamps, so their readers must move them too.
-        TimeSampling sampling =
-                job.grouping().stamps() == StampRule.AS_STAMPED ? TimeSampling.UNKNOWN : new TimeSampling("mean", "");
         List<Variable> variables = entries.stream()
                 .map(entry -> new Variable(
-                        entry.name(), entry.isCount() ? "1" : entry.units(), dimensions, List.of(), sampling))
+                        entry.name(),
+                        entry.isCount() ? "1" : entry.units(),
+                        dimensions,
+                        List.of(),
+                        samplingOf(entry, job)))
                 .toList();
-        Schema schema =
-                new Schema(grid.grid(), timingOf(job), job.driver().schema().calendar(), variables);
+        EntryMarks marks = new EntryMarks(job);
+        Schema schema = new Schema(
+                grid.grid(), timingOf(job), job.driver().schema().calendar(), variables, marks.accumulation());
         Map<String, Map<String, Object>> names = entries.stream()
                 .collect(Collectors.toMap(ResultLayout.Entry::name, entry -> Map.of("long_name", entry.longName())));
         DatasetMetadata metadata = new DatasetMetadata(Map.of(), names, Optional.empty(), 0);
-        return new Stage(name, job, new Dataset(name, schema, ANY_REACH, Map.of()).with(metadata), grid);
+        return new Stage(name, job, new Dataset(name, schema, ANY_REACH, marks.readerOptions()).with(metadata), grid);
+    }
+
+    /** What is made of statistics is one too, whatever its periods. */
+    private static TimeSampling samplingOf(ResultLayout.Entry entry, Job job) {
+        return entry.sampling().isStatistic() || job.grouping().stamps() == StampRule.AS_STAMPED
+                ? entry.sampling()
+                : TimeSampling.MEAN;
     }
 
     private static Schema.Timing timingOf(Job job) {

@@ -29,6 +29,13 @@ record StepAmountsJob(String alias, Dataset dataset, String variable, List<Step>
     /** Packing makes a total fall a little, which is no new start. */
     private static final String FALLS = "abs(%s) < 0.99 * abs(%s)";
 
+    /** Not for the periods of a stage, whose stamps are their starts, and so do not say when each total was reached. */
+    boolean isSound() {
+        return steps.stream()
+                .noneMatch(step -> step.bounds().length() > 0
+                        && step.time() == step.bounds().start());
+    }
+
     /** Empty unless the job rests on an assumption. */
     String caveat() {
         return guessesRestarts()

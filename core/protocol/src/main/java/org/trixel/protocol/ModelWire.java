@@ -1,5 +1,6 @@
 package org.trixel.protocol;
 
+import java.util.Optional;
 import java.util.UUID;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.CentreBox;
@@ -46,16 +47,18 @@ public final class ModelWire {
     }
 
     public static UnitExtentProto encode(UnitExtent extent) {
-        return UnitExtentProto.newBuilder()
+        UnitExtentProto.Builder message = UnitExtentProto.newBuilder()
                 .setTimes(encode(extent.times()))
-                .addAllTrixels(extent.trixels().stream().map(Trixel::id).toList())
-                .build();
+                .addAllTrixels(extent.trixels().stream().map(Trixel::id).toList());
+        extent.detachedBounds().map(ModelWire::encode).ifPresent(message::setDetachedBounds);
+        return message.build();
     }
 
     public static UnitExtent decode(UnitExtentProto extent) {
         return new UnitExtent(
                 decode(extent.getTimes()),
-                extent.getTrixelsList().stream().map(Trixel::new).toList());
+                extent.getTrixelsList().stream().map(Trixel::new).toList(),
+                extent.hasDetachedBounds() ? Optional.of(decode(extent.getDetachedBounds())) : Optional.empty());
     }
 
     public static EdgesProto encode(CentreBox box) {

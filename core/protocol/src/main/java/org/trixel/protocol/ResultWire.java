@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
@@ -38,6 +39,7 @@ public final class ResultWire {
                     .setExpression(entry.expression())
                     .setLongName(entry.longName().equals(entry.expression()) ? "" : entry.longName())
                     .setUnits(entry.units())
+                    .setMethod(entry.sampling().method())
                     .setIsCount(entry.isCount())
                     .setWhenEmpty(entry.whenEmpty());
         }
@@ -52,7 +54,8 @@ public final class ResultWire {
                         entry.getLongName().isEmpty() ? entry.getExpression() : entry.getLongName(),
                         entry.getUnits(),
                         entry.getIsCount(),
-                        entry.getWhenEmpty()))
+                        entry.getWhenEmpty(),
+                        new TimeSampling(entry.getMethod(), "")))
                 .toList();
         List<ResultAxis> axes =
                 message.getAxesList().stream().map(ResultWire::decode).toList();
@@ -136,7 +139,9 @@ public final class ResultWire {
             case ResultAxis.Time time -> {
                 LayoutProto.Time.Builder times =
                         time.isWholeIn(Calendar.HOUR_MILLIS) ? message.getTimeBuilder() : message.getInstantsBuilder();
-                times.setCalendar(time.calendar().name()).addAllStarts(Longs.asList(time.starts()));
+                times.setCalendar(time.calendar().name())
+                        .addAllStarts(Longs.asList(time.starts()))
+                        .addAllBounds(Longs.asList(time.bounds()));
                 time.end().ifPresent(times::setEnd);
             }
             case ResultAxis.Cycle cycle ->
@@ -169,7 +174,8 @@ public final class ResultWire {
         return new ResultAxis.Time(
                 Calendar.valueOf(time.getCalendar()),
                 Longs.toArray(time.getStartsList()),
-                time.hasEnd() ? OptionalLong.of(time.getEnd()) : OptionalLong.empty());
+                time.hasEnd() ? OptionalLong.of(time.getEnd()) : OptionalLong.empty(),
+                Longs.toArray(time.getBoundsList()));
     }
 
     private static ResultAxis decode(LayoutProto.Axis axis) {

@@ -53,7 +53,7 @@ public final class NodeServices implements AutoCloseable {
         IngestServices ingests =
                 new IngestServices(network, catalog, cpu, heap, data, scratch, maintenance.leaseRenewalPeriod());
         ingests.route(routes);
-        new SaveService(network, catalog, queries.plans(), ingests, scratch).route(routes);
+        new SaveService(network, catalog, queries.plans(), queries::complete, ingests, scratch).route(routes);
         new ExportService(network, catalog, data, heap, limits.resultBytes()).route(routes);
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
     }

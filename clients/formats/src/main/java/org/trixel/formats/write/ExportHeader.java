@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -190,11 +191,9 @@ final class ExportHeader {
         if (!(dataset.schema().geometry() instanceof RectilinearGrid)) {
             attributes.put("coordinates", String.join(" ", coordinates.values()));
         }
-        String method = variable.sampling().method();
-        if (!method.isEmpty() && !variable.holdsRunningTotals() && coordinates.containsKey("time")) {
-            String along = coordinates.get("time") + ": ";
-            attributes.put("cell_methods", along + method.replace("then ", along));
-        }
+        Optional.ofNullable(coordinates.get("time"))
+                .flatMap(variable.sampling()::cellMethods)
+                .ifPresent(methods -> attributes.put("cell_methods", methods));
         return attributes;
     }
 

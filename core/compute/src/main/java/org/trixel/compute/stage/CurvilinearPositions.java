@@ -76,6 +76,10 @@ public final class CurvilinearPositions implements StageCells {
                 .ifPresent(blocks::add);
     }
 
+    public boolean isEmpty() {
+        return blocks.isEmpty();
+    }
+
     private static int[] microdegreesOf(StagePage degrees) {
         return Arrays.stream(degrees.values)
                 .mapToInt(each -> Double.isNaN(each) ? CellPositions.DROPPED : Microdegrees.round(each))

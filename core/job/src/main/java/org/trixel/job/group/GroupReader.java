@@ -45,11 +45,13 @@ public final class GroupReader {
     private final Dataset driver;
     private final Optional<Dataset> gridDataset;
     private final boolean poleLiesNorth;
+    private final boolean countsLoneColumnTwice;
     private final Function<Dataset, Optional<Grouping>> ofStage;
 
     /**
      * @param gridDataset the one that {@code grid} names, if it names one
      * @param poleLiesNorth whether a centre at 90 N belongs to the side north of it, as on any other level edge
+     * @param countsLoneColumnTwice as {@link RegridMethod#EARLIER_BILINEAR} does
      * @param ofStage gives a dataset's own grouping, if it is a stage
      */
     public GroupReader(
@@ -57,11 +59,13 @@ public final class GroupReader {
             Dataset driver,
             Optional<Dataset> gridDataset,
             boolean poleLiesNorth,
+            boolean countsLoneColumnTwice,
             Function<Dataset, Optional<Grouping>> ofStage) {
         this.group = group;
         this.driver = driver;
         this.gridDataset = gridDataset;
         this.poleLiesNorth = poleLiesNorth;
+        this.countsLoneColumnTwice = countsLoneColumnTwice;
         this.ofStage = ofStage;
     }
 
@@ -182,7 +186,9 @@ public final class GroupReader {
     }
 
     private RegridMethod method(String... choices) {
-        return RegridMethod.valueOf(group.get("regrid").oneOf(choices).toUpperCase(Locale.ROOT));
+        RegridMethod named =
+                RegridMethod.valueOf(group.get("regrid").oneOf(choices).toUpperCase(Locale.ROOT));
+        return named == RegridMethod.BILINEAR && countsLoneColumnTwice ? RegridMethod.EARLIER_BILINEAR : named;
     }
 
     private RectilinearGrid regriddedDriver() {

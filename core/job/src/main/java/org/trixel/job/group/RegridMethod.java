@@ -17,6 +17,8 @@ import org.trixel.model.dataset.RectilinearGrid;
 enum RegridMethod {
     NEAREST,
     BILINEAR,
+    /** For snapshots before format 8: a lone column round the globe is both its own neighbours, and counts twice. */
+    EARLIER_BILINEAR,
     CONSERVATIVE;
 
     private static final long TURN_IN_HALVES = 2L * Microdegrees.FULL_TURN;
@@ -36,7 +38,7 @@ enum RegridMethod {
         GridExtents extents = GridExtents.of(grid);
         return switch (this) {
             case NEAREST -> alone(extents.rowOf(target.centre));
-            case BILINEAR -> between(grid::latitude, grid.rows(), grid.rows(), target.centre);
+            case BILINEAR, EARLIER_BILINEAR -> between(grid::latitude, grid.rows(), grid.rows(), target.centre);
             case CONSERVATIVE -> {
                 List<Share> shares = new ArrayList<>();
                 forEachOverlap(
@@ -56,14 +58,16 @@ enum RegridMethod {
         int first = grid.longitude(0);
         return switch (this) {
             case NEAREST -> alone(extents.columnOf(target.centre));
-            case BILINEAR ->
-                between(
-                        column -> column == grid.columns()
-                                ? Microdegrees.FULL_TURN
-                                : Microdegrees.eastward(first, grid.longitude(column)),
-                        grid.columns() + (extents.wraps() ? 1 : 0),
-                        grid.columns(),
-                        Microdegrees.eastward(first, target.centre));
+            case BILINEAR, EARLIER_BILINEAR ->
+                this == BILINEAR && grid.columns() == 1 && extents.wraps()
+                        ? alone(0)
+                        : between(
+                                column -> column == grid.columns()
+                                        ? Microdegrees.FULL_TURN
+                                        : Microdegrees.eastward(first, grid.longitude(column)),
+                                grid.columns() + (extents.wraps() ? 1 : 0),
+                                grid.columns(),
+                                Microdegrees.eastward(first, target.centre));
             case CONSERVATIVE -> {
                 // Two wide extents may overlap at both of their ends.
                 Map<Integer, Long> widths = new TreeMap<>();

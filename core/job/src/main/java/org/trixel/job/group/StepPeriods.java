@@ -50,6 +50,7 @@ public record StepPeriods(long[] stamps, long[] bounds, long longestSpan, Calend
 
     @Override
     public Optional<ResultAxis> axis() {
-        return Optional.of(new ResultAxis.Time(calendar, stamps, OptionalLong.empty()));
+        return Optional.of(
+                new ResultAxis.Time(calendar, stamps, OptionalLong.empty(), longestSpan > 1 ? bounds : new long[0]));
     }
 }

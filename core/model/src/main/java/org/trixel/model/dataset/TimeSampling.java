@@ -1,5 +1,7 @@
 package org.trixel.model.dataset;
 
+import java.util.Optional;
+
 /**
  * Whether a variable's values are instantaneous or stand for a period, as in CF's {@code cell_methods}. It keeps daily
  * and monthly means, say, from being ingested into one dataset. Each part is empty if the file does not say.
@@ -10,8 +12,12 @@ package org.trixel.model.dataset;
 public record TimeSampling(String method, String period) {
     public static final TimeSampling UNKNOWN = new TimeSampling("", "");
 
+    public static final TimeSampling MEAN = new TimeSampling("mean", "");
+
     /** Each step holds the total since some earlier start, and so includes the steps before it. */
     public static final TimeSampling RUNNING_TOTAL = new TimeSampling("running total", "");
+
+    public static final String RUNNING_TOTAL_IN_CF = "point (running total)";
 
     /**
      * A part that only one of the two states is no contradiction, since files of one series often differ in giving it.
@@ -28,6 +34,13 @@ public record TimeSampling(String method, String period) {
     /** As in {@code time: mean over 1 month}; empty if nothing is known. */
     public String describe() {
         return ((method.isEmpty() ? "" : "time: " + method) + (period.isEmpty() ? "" : " over " + period)).strip();
+    }
+
+    /** Empty if no method is known. A running total does not cover its step's bounds, so to CF it is a value at an instant. */
+    public Optional<String> cellMethods(String timeName) {
+        String along = timeName + ": ";
+        return Optional.of(equals(RUNNING_TOTAL) ? along + RUNNING_TOTAL_IN_CF : along + method.replace("then ", along))
+                .filter(_ -> !method.isEmpty());
     }
 
     private static boolean differ(String one, String other) {

@@ -1,9 +1,9 @@
 package org.trixel.model.result;
 
+import com.google.common.collect.Streams;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import org.trixel.model.time.Calendar;
 
 /** A dimension of a result, with its coordinate values. */
@@ -12,12 +12,18 @@ public sealed interface ResultAxis {
     /**
      * The start of each period, which lasts until the next.
      *
-     * @param end that of the last period; empty if the times are instants
+     * @param end that of the last period; empty if the times are steps' stamps
+     * @param bounds the start and the end of each step in turn, if the times are stamps of steps that have bounds
      */
-    record Time(Calendar calendar, long[] starts, OptionalLong end) implements ResultAxis {
+    record Time(Calendar calendar, long[] starts, OptionalLong end, long[] bounds) implements ResultAxis {
+        public Time(Calendar calendar, long[] starts, OptionalLong end) {
+            this(calendar, starts, end, new long[0]);
+        }
+
         /** Whether all its times are whole numbers of a unit, in milliseconds. */
         public boolean isWholeIn(long unit) {
-            return LongStream.concat(Arrays.stream(starts), end.stream()).allMatch(time -> time % unit == 0);
+            return Streams.concat(Arrays.stream(starts), end.stream(), Arrays.stream(bounds))
+                    .allMatch(time -> time % unit == 0);
         }
     }
 

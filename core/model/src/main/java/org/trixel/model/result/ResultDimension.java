@@ -109,7 +109,13 @@ public record ResultDimension(
                         axis.calendar().cfName())),
                 axis.end().isPresent()
                         ? Optional.of(new Bounds(times, i -> times.applyAsDouble(i + 1)))
-                        : Optional.empty());
+                        : boundsOfSteps(axis.bounds(), unit.toMillis(1)));
+    }
+
+    private static Optional<Bounds> boundsOfSteps(long[] ends, long unit) {
+        return Optional.of(new Bounds(i -> (double) Math.floorDiv(ends[2 * i], unit), i ->
+                        (double) Math.floorDiv(ends[2 * i + 1], unit)))
+                .filter(_ -> ends.length > 0);
     }
 
     private static ResultDimension values(String name, double[] labels) {

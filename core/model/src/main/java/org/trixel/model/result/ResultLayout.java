@@ -1,6 +1,7 @@
 package org.trixel.model.result;
 
 import java.util.List;
+import org.trixel.model.dataset.TimeSampling;
 
 /**
  * The header of a result: its axes and variables, and the job and snapshot that made it. A client receives it before
@@ -31,11 +32,18 @@ public record ResultLayout(
      * @param units empty unless they follow from the dataset's
      * @param isCount whether it is a bare {@code count}, whose values are whole and never missing
      * @param whenEmpty its value for a group without cells: NaN, unless it is made of counts alone
+     * @param sampling what each step stands for, where that passes from the dataset into the result
      */
     public record Entry(
-            String name, String expression, String longName, String units, boolean isCount, double whenEmpty) {
+            String name,
+            String expression,
+            String longName,
+            String units,
+            boolean isCount,
+            double whenEmpty,
+            TimeSampling sampling) {
         public Entry(String name, String expression, String units, boolean isCount, double whenEmpty) {
-            this(name, expression, expression, units, isCount, whenEmpty);
+            this(name, expression, expression, units, isCount, whenEmpty, TimeSampling.UNKNOWN);
         }
     }
 }

@@ -127,6 +127,7 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
         if (!units.isEmpty() && !units.contains("since")) {
             attributes.put("units", units);
         }
+        entry.sampling().cellMethods("time").ifPresent(methods -> attributes.put("cell_methods", methods));
         crsName().ifPresent(name -> attributes.put("grid_mapping", name));
         if (!positions().isEmpty()) {
             attributes.put("coordinates", "lat lon");

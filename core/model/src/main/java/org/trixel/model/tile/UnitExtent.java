@@ -1,6 +1,7 @@
 package org.trixel.model.tile;
 
 import java.util.List;
+import java.util.Optional;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.time.TimeRange;
 
@@ -10,8 +11,26 @@ import org.trixel.model.time.TimeRange;
  *
  * @param times holds those cells' times, and a step's bounds
  * @param trixels the base trixels of the pieces that have them. Empty for a step, which may be in any.
+ * @param detachedBounds those of a step whose stamp lies outside them. Any others follow from the stamp and the times.
  */
-public record UnitExtent(TimeRange times, List<Trixel> trixels) {
+public record UnitExtent(TimeRange times, List<Trixel> trixels, Optional<TimeRange> detachedBounds) {
+    public UnitExtent(TimeRange times, List<Trixel> trixels) {
+        this(times, trixels, Optional.empty());
+    }
+
+    /** The extent of a step, given the span of its stamp and its bounds. */
+    public static UnitExtent ofStep(long stamp, TimeRange bounds, TimeRange span) {
+        UnitExtent plain = new UnitExtent(span, List.of());
+        return bounds.length() == 0 || plain.boundsOf(stamp).equals(bounds)
+                ? plain
+                : new UnitExtent(span, List.of(), Optional.of(bounds));
+    }
+
+    /** Those of the step that it is the extent of. */
+    public TimeRange boundsOf(long stamp) {
+        return detachedBounds.orElseGet(() -> times.end() == stamp + 1 ? new TimeRange(times.start(), stamp) : times);
+    }
+
     public boolean mayBeIn(Trixel base) {
         return trixels.isEmpty() || trixels.contains(base);
     }

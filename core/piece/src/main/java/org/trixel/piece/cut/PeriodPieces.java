@@ -1,5 +1,7 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +82,7 @@ final class PeriodPieces {
     /** @param periods in order of time */
     static Batch toBatch(int number, List<PeriodPieces> periods, Runnable release) {
         SortedMap<Tile, PlannedPiece> pieces = new TreeMap<>();
-        SortedMap<Integer, TimeRange> unitTimes = new TreeMap<>();
+        SortedMap<Integer, UnitExtent> unitTimes = new TreeMap<>();
         Map<Integer, SortedSet<Trixel>> granuleTrixels = new HashMap<>();
         for (PeriodPieces ofPeriod : periods) {
             ofPeriod.pieces.forEach((trixel, piece) -> {
@@ -99,26 +101,33 @@ final class PeriodPieces {
                 unitTimes.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 unitTimes.entrySet().stream()
                         .map(unit -> new UnitExtent(
-                                unit.getValue(),
-                                List.copyOf(granuleTrixels.getOrDefault(unit.getKey(), new TreeSet<>()))))
+                                unit.getValue().times(),
+                                List.copyOf(granuleTrixels.getOrDefault(unit.getKey(), new TreeSet<>())),
+                                unit.getValue().detachedBounds()))
                         .toList(),
                 periods.getFirst().isTimeless
                         ? TimeRange.ALWAYS
-                        : unitTimes.values().stream().reduce(TimeRange::span).orElseThrow(),
+                        : unitTimes.values().stream()
+                                .map(UnitExtent::times)
+                                .reduce(TimeRange::span)
+                                .orElseThrow(),
                 periods.stream().flatMap(ofPeriod -> ofPeriod.owned().stream()).toList(),
                 periods.stream().mapToLong(ofPeriod -> ofPeriod.cells).sum(),
                 release);
     }
 
-    private void addUnitTimesTo(Map<Integer, TimeRange> unitTimes) {
+    private void addUnitTimesTo(Map<Integer, UnitExtent> unitTimes) {
         pieces.values().stream()
                 .flatMap(piece -> piece.stepLists().stream())
                 .distinct()
                 .forEach(steps -> steps.entries()
                         .forEach(entry -> unitTimes.merge(
                                 entry.index(),
-                                entry.unit() instanceof IngestUnit.Step step ? step.span() : granuleTimes.get(steps),
-                                TimeRange::span)));
+                                entry.unit() instanceof IngestUnit.Step step
+                                        ? UnitExtent.ofStep(step.time(), step.bounds(), step.span())
+                                        : new UnitExtent(requireNonNull(granuleTimes.get(steps)), List.of()),
+                                (one, other) -> new UnitExtent(
+                                        one.times().span(other.times()), List.of(), one.detachedBounds()))));
     }
 
     private Optional<OwnedTimes> owned() {

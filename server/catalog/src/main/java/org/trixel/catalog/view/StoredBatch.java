@@ -1,6 +1,7 @@
 package org.trixel.catalog.view;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Halo;
@@ -8,6 +9,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -40,6 +42,9 @@ public interface StoredBatch {
     List<OwnedTimes> ownedTimes();
 
     long cells();
+
+    /** The part of its cells that a snapshot sees, from 0 to 1. */
+    double shareAt(long snapshot);
 
     /** The size of one copy of all its pieces. */
     long bytes();
@@ -96,11 +101,22 @@ public interface StoredBatch {
     /**
      * A batch's part of one step, or else of one granule.
      *
-     * @param times holds its cells' times, and a step's bounds
      * @param cells an equal share of the batch that it was ingested in
      * @param version that of that ingest
      */
-    record Unit(OptionalLong step, String granule, TimeRange times, long cells, long version) {
+    record Unit(OptionalLong step, String granule, UnitExtent extent, long cells, long version) {
+        /** Holds its cells' times, and a step's bounds. */
+        public TimeRange times() {
+            return extent.times();
+        }
+
+        /** Empty for a granule. */
+        public Optional<IngestUnit.Step> asStep() {
+            return step.stream()
+                    .mapToObj(stamp -> new IngestUnit.Step(stamp, extent.boundsOf(stamp)))
+                    .findAny();
+        }
+
         /** As {@link IngestUnit#key}. */
         public long key() {
             return step.orElseGet(() -> new IngestUnit.Granule(granule).key());

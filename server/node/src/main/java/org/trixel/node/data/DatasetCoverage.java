@@ -12,6 +12,7 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.JobFormats;
 import org.trixel.job.group.StampRule;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.CentreBox;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
@@ -175,10 +176,8 @@ final class DatasetCoverage {
     }
 
     private static boolean isStampedAtEnd(StoredBatch.Unit step, Schema schema) {
-        TimeRange stamp = DatasetSurvey.timesOf(step);
         return schema.timing() == Schema.Timing.BOUNDED
-                && step.times().start() < stamp.start()
-                && step.times().end() <= stamp.end();
+                && step.asStep().filter(IngestUnit.Step::isStampedAtEnd).isPresent();
     }
 
     private static void addGaps(CoverageProto.Builder coverage, Cadence cadence, long[] steps) {

@@ -58,13 +58,9 @@ public record UnitsRead(long[] keys, long newestVersion) {
         if (unit.step().isEmpty()) {
             return unit.times().overlaps(times);
         }
-        long stamp = unit.step().getAsLong();
-        // The catalog keeps only the span of a step's stamp and bounds.
-        TimeRange bounds =
-                unit.times().end() == stamp + 1 ? new TimeRange(unit.times().start(), stamp) : unit.times();
+        IngestUnit.Step step = unit.asStep().orElseThrow();
         return rule == SaveProto.Rule.BOUNDS
-                ? bounds.overlaps(times)
-                : times.equals(TimeRange.ALWAYS)
-                        || times.contains(stamps.timeOf(new IngestUnit.Step(stamp, bounds), stamp));
+                ? step.bounds().overlaps(times)
+                : times.equals(TimeRange.ALWAYS) || times.contains(stamps.timeOf(step, step.time()));
     }
 }

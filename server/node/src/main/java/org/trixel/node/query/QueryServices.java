@@ -21,6 +21,7 @@ import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.v1.JobRecord;
 
 /**
  * Builds the node's part in jobs, and registers its RPCs. Every node plays all three roles of a job: the coordinator,
@@ -70,6 +71,11 @@ public final class QueryServices implements AutoCloseable {
 
     public JobPlanner plans() {
         return plans;
+    }
+
+    /** As {@link CoordinatorRole#complete}. */
+    public void complete(JobRecord job, Runnable work) {
+        coordinator.complete(job, work);
     }
 
     public WarmUp startWarmUp() {

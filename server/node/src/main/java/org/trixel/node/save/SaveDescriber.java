@@ -1,5 +1,6 @@
 package org.trixel.node.save;
 
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -49,10 +50,17 @@ record SaveDescriber(CatalogView catalog, JobPlan plan) {
         if (!(plan.job().timeGroups() instanceof StepPeriods) || ruleOf(plan.job()) == Rule.STAMPS) {
             return range;
         }
-        long[] own = UnitsRead.of(catalog, target, readOf(target, range, Rule.BEFORE_END), catalog.version())
-                .keys();
-        long start = own.length > 0 && own[0] == range.start() ? range.start() : range.start() + 1;
+        long[] own = stampsOf(target, range, Rule.BEFORE_END);
+        long start = LongStream.of(stampsOf(target, range, Rule.STAMPS))
+                .filter(stamp -> Arrays.binarySearch(own, stamp) < 0)
+                .map(ofEarlierStep -> ofEarlierStep + 1)
+                .reduce(own.length > 0 && own[0] == range.start() ? range.start() : range.start() + 1, Math::max);
         return new TimeRange(start, Math.max(range.end(), own.length == 0 ? start : own[own.length - 1] + 1));
+    }
+
+    private long[] stampsOf(Dataset target, TimeRange times, Rule rule) {
+        return UnitsRead.of(catalog, target, readOf(target, times, rule), catalog.version())
+                .keys();
     }
 
     private void addReads(JobPlan part, Set<Read> reads) {

@@ -1,9 +1,9 @@
 package org.trixel.node.save;
 
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
@@ -33,6 +33,7 @@ import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SaveProto;
 import org.trixel.protocol.v1.SaveRequest;
@@ -43,7 +44,12 @@ import org.trixel.protocol.v1.SaveRequest;
  * creates its dataset only once the result is whole. Any node can do all this again after a failure. Thread-safe.
  */
 public record SaveService(
-        PeerNetwork network, Catalog catalog, JobPlanner plans, IngestServices ingests, ScratchSpace scratch) {
+        PeerNetwork network,
+        Catalog catalog,
+        JobPlanner plans,
+        BiConsumer<JobRecord, Runnable> asPartOfJob,
+        IngestServices ingests,
+        ScratchSpace scratch) {
     private static final int FIRST_FORMAT = 7;
 
     /** The catalog keeps each save's text, and one reply lists them all. */
@@ -71,6 +77,11 @@ public record SaveService(
         catalog.sync(wait);
         JobPlan plan = plans.ofId(new JobId(request.getJob()), wait);
         new Permissions(catalog).checkRead(caller, plan.record());
+        asPartOfJob.accept(plan.record(), () -> save(caller, request, plan, routes, replies));
+    }
+
+    private void save(
+            Principal caller, SaveRequest request, JobPlan plan, RpcRoutes routes, Consumer<ResultFrame> replies) {
         try (var _ = plans.hold(plan)) {
             SavedJob job =
                     SavedJob.of(request.getDataset(), plan.job(), plan.record().getRegions());
@@ -91,7 +102,8 @@ public record SaveService(
                         sign -> replies.accept(
                                 ResultFrame.newBuilder().setProgress(sign).build()))) {
                     version = store(caller, request, plan, job, result);
-                    new Witnesses(network, catalog.view()).awaitSafe(wait);
+                    new Witnesses(network, catalog.view())
+                            .awaitSafe(Duration.ofMillis(request.getCatalogTimeoutMillis()));
                 }
                 replies.accept(ResultFrame.newBuilder().setSavedVersion(version).build());
             }
@@ -150,8 +162,7 @@ public record SaveService(
                             ErrorCode.DATASET_EXISTS,
                             "Dataset '%s' exists, and was not made by --save. Choose another name.",
                             dataset.name()));
-            if (!first.getFingerprint().equals(job.fingerprint())
-                    || !dataset.schema().equals(job.stage().dataset().schema())) {
+            if (!first.getFingerprint().equals(job.fingerprint()) || !job.fits(dataset.schema())) {
                 throw new TrixelException(
                         ErrorCode.BAD_JOB,
                         "Dataset '%s' was saved by a job that differs from this one in more than its 'time'. See that with"
@@ -168,7 +179,8 @@ public record SaveService(
         return Command.Create.newBuilder()
                 .setRequest(plan.id().text())
                 .setDataset(DatasetWire.encode(
-                        new Dataset(stage.name(), stage.schema(), Halo.DEFAULT, Map.of()).with(stage.metadata())))
+                        new Dataset(stage.name(), stage.schema(), Halo.DEFAULT, stage.readerOptions())
+                                .with(stage.metadata())))
                 .setSaved(SavedDataset.newBuilder()
                         .setFingerprint(job.fingerprint())
                         .setOrigin(job.range().start())

@@ -14,6 +14,7 @@ import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.formats.read.reading.ShippedReading;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.TimeSampling;
 
 /**
  * Asks whether an accumulation holds running totals, where no bounds say what each step covers. ERA5's rain and
@@ -42,7 +43,9 @@ record RunningTotalsCheck(
             boolean isChosen = draft.settled()
                     .choiceFor(ReadingKey.TOTALS, variable.name())
                     .isPresent();
-            if (isAccumulation(variable) && (isChosen || lacksBounds(variable))) {
+            if (isMarked(variable)) {
+                doubts.put(variable.name(), doubt(variable, "was made of running totals"));
+            } else if (isAccumulation(variable) && (isChosen || lacksBounds(variable))) {
                 doubts.put(variable.name(), doubt(variable, "is an accumulation without time bounds"));
             } else if (values.isPresent()
                     && growsLikeATotal(variable, values.get())
@@ -67,7 +70,8 @@ record RunningTotalsCheck(
                 .findFirst();
         if (total.isEmpty()) {
             draft.settle(ReadingKey.RESTART, "");
-        } else if (hasNoBounds() && !draft.settled().has(ReadingKey.RESTART)) {
+        } else if ((hasNoBounds() || (isMarked(total.get()) && !hasStepsFromOneStart()))
+                && !draft.settled().has(ReadingKey.RESTART)) {
             draft.ask(
                     ("nothing says when the running totals of %s start again. Give `--restart 1d` if they do after each"
                                     + " midnight, as in ERA5-Land, or another period, such as 12h+6h or month; `--restart never`"
@@ -76,6 +80,20 @@ record RunningTotalsCheck(
                     ReadingKey.RESTART,
                     Reading.OPEN);
         }
+    }
+
+    /** By an export or a result, whose bounds may be those of single steps. */
+    private static boolean isMarked(FileArray variable) {
+        return variable.attributes().text("cell_methods").endsWith(TimeSampling.RUNNING_TOTAL_IN_CF);
+    }
+
+    private boolean hasStepsFromOneStart() {
+        return !fileUnits.areTimeSteps()
+                || fileUnits.units().stream()
+                                .map(unit -> ((IngestUnit.Step) unit).bounds().start())
+                                .distinct()
+                                .count()
+                        < fileUnits.units().size();
     }
 
     private boolean hasNoBounds() {

@@ -32,7 +32,7 @@ final class SaveCommands {
 
     private SaveCommands() {}
 
-    /** Refuses an ingest into a saved dataset, a save into any other, and a second attempt at one save. */
+    /** Refuses an ingest into a saved dataset, a save into any other, a second attempt at one save, and a cancelled one. */
     static void check(StateTransition transition, Dataset dataset, IngestManifest manifest) {
         SaveTable table = new SaveTable(transition.store());
         if (!manifest.hasSave()) {
@@ -46,6 +46,14 @@ final class SaveCommands {
                     ErrorCode.WRITE_CONFLICT,
                     "Another attempt has saved job %s.",
                     manifest.getSave().getJob());
+        }
+        JobId job = new JobId(manifest.getSave().getJob());
+        if (transition.head().getFormat() >= 8
+                && transition
+                        .store()
+                        .get(CatalogTable.CANCELLED_JOBS.key.and(job))
+                        .isPresent()) {
+            throw new TrixelException(ErrorCode.JOB_CANCELLED, "Job %s was cancelled, so nothing was saved.", job);
         }
     }
 

@@ -59,6 +59,9 @@ public final class LoadedBatch implements StoredBatch {
     /** For each unit, the version that added it. Empty unless compaction made the batch. */
     private final long[] addedAt;
 
+    /** Likewise, its cells. */
+    private final long[] unitCells;
+
     private volatile Hidings hidings;
 
     /** The version and the map's index must be the view's from before the record was read. */
@@ -80,6 +83,9 @@ public final class LoadedBatch implements StoredBatch {
         this.isPlaced = record.getIsPlaced();
         this.addedAt = record.getOriginsList().stream()
                 .mapToLong(BatchRecord.Origin::getVersion)
+                .toArray();
+        this.unitCells = record.getOriginsList().stream()
+                .mapToLong(BatchRecord.Origin::getCells)
                 .toArray();
         this.hidings = new Hidings(completeThrough, Longs.toArray(record.getHiddenAtList()));
     }
@@ -117,6 +123,14 @@ public final class LoadedBatch implements StoredBatch {
     @Override
     public long cells() {
         return cells;
+    }
+
+    @Override
+    public double shareAt(long snapshot) {
+        IntStream visible = IntStream.range(0, units.length).filter(place -> isVisible(units[place], snapshot));
+        return unitCells.length == 0 || cells == 0
+                ? (double) visible.count() / units.length
+                : (double) visible.mapToLong(place -> unitCells[place]).sum() / cells;
     }
 
     @Override
@@ -201,8 +215,7 @@ public final class LoadedBatch implements StoredBatch {
                 .filter(place -> wanted.contains(record.getSteps(place)) && isVisible(units[place], snapshot))
                 .mapToObj(place -> {
                     long time = record.getSteps(place);
-                    TimeRange span = extentOf(record, place).times();
-                    return new IngestUnit.Step(time, span.end() == time + 1 ? new TimeRange(span.start(), time) : span);
+                    return new IngestUnit.Step(time, extentOf(record, place).boundsOf(time));
                 })
                 .toList();
     }
@@ -215,7 +228,7 @@ public final class LoadedBatch implements StoredBatch {
                 .mapToObj(place -> new Unit(
                         record.getStepsCount() > 0 ? OptionalLong.of(record.getSteps(place)) : OptionalLong.empty(),
                         record.getGranulesCount() > 0 ? record.getGranules(place) : "",
-                        extentOf(record, place).times(),
+                        extentOf(record, place),
                         record.getOriginsCount() > 0
                                 ? record.getOrigins(place).getCells()
                                 : (cells + place) / units.length,
@@ -280,7 +293,7 @@ public final class LoadedBatch implements StoredBatch {
     public int heapBytes() {
         return FIXED_HEAP_BYTES
                 + units.length * (Integer.BYTES + Long.BYTES)
-                + addedAt.length * Long.BYTES
+                + 2 * addedAt.length * Long.BYTES
                 + ownedTimes.size() * OWNED_TIMES_HEAP_BYTES
                 + footprint.heapBytes()
                 + hintedCopies.handoffNodes().stream()

@@ -18,7 +18,9 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.JobRequest;
+import org.trixel.protocol.v1.JobStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SubmitRequest;
 
@@ -103,6 +105,15 @@ public final class CoordinatorRole implements AutoCloseable {
                 .checkedBy(JobRequests::check);
         routes.unary(PeersGrpc.getReportJobsMethod(), PEER, coordinator.states()::report);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
+    }
+
+    /** Lists a job as running during some work that it is not done without, and as failed if that throws. */
+    public void complete(JobRecord job, Runnable work) {
+        try (JobStates.Work begun = coordinator.states().begin(job)) {
+            begun.setOutcome(JobStatus.State.FAILED);
+            work.run();
+            begun.setOutcome(JobStatus.State.DONE);
+        }
     }
 
     public void report(MetricSink metrics) {

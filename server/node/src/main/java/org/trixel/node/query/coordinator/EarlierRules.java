@@ -12,7 +12,7 @@ final class EarlierRules {
     private EarlierRules() {}
 
     static List<String> warningsFor(JobPlan plan) {
-        if (!plan.job().formats().hasEarlierRules()) {
+        if (!plan.job().formats().countsLoneColumnTwice()) {
             return List.of();
         }
         return plan.withInputs().stream()
@@ -27,6 +27,13 @@ final class EarlierRules {
     private static Stream<String> differences(JobPlan plan) {
         Job job = plan.job();
         Stream.Builder<String> found = Stream.builder();
+        if (job.regridsLoneColumnBilinearly()) {
+            found.add("bilinear regridding counts each cell of '%s' twice"
+                    .formatted(job.driver().name()));
+        }
+        if (!job.formats().hasEarlierRules()) {
+            return found.build();
+        }
         if (StampRule.of(job.driver().schema(), job.driverLayers()) != StampRule.AS_STAMPED
                 && plan.beginsWithEndStamps()) {
             found.add("the means and sums of '%s' that are stamped at their end count in the period after it"

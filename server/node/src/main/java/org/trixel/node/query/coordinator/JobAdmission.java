@@ -86,6 +86,9 @@ public final class JobAdmission {
             try (var _ = plans.hold(checked)) {
                 checkSnapshotId(request, checked);
                 refuseIfTooLargeForClient(request, checked);
+                if (request.getDetached()) {
+                    refuseBeforeListing(checked, snapshot, caller, timeout);
+                }
                 beforeWrite.accept(checked);
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {
@@ -108,6 +111,24 @@ public final class JobAdmission {
         JobLog.confirmed(plan.record());
         caller.admitted(plan.record());
         return plan;
+    }
+
+    /** A detached job that is in the log is listed, and is computed when anyone asks for its state. */
+    private void refuseBeforeListing(
+            JobPlanner.Checked guess, OptionalLong snapshot, JobCaller caller, Duration timeout) {
+        try {
+            checkLimitsOf(guess);
+        } catch (TrixelException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            catalog.sync(timeout);
+            checkLimitsOf(plans.check(guess.record(), snapshot, caller::checkRead, timeout));
+        }
+    }
+
+    private void checkLimitsOf(JobPlanner.Checked guess) {
+        var _ = guessed(guess);
     }
 
     /** Before the job is written. This node may be behind, so any other refusal is for the log to make. */
@@ -165,13 +186,16 @@ public final class JobAdmission {
     }
 
     /**
-     * Returns a confirmed job's plan. Its size is known only at its snapshot, so it may still be refused here, at each
-     * fetch too.
+     * Returns a confirmed job's plan. An estimate of bytes may change with the layout of the data and with the nodes that
+     * are up, so none refuses a job here. Those limits hold for the bytes as they are sent.
      */
     JobPlan admitted(JobId id, JobCaller caller, Duration timeout) {
         JobPlan plan = plans.ofId(id, timeout);
         checkOpenTo(caller, plan);
-        checkLimits(plan);
+        if (!plan.job().grouping().isSparse()) {
+            limits.checkResult(plan.estimate().resultBytes());
+        }
+        checkStagesAndVisits(plan);
         caller.admitted(plan.record());
         return plan;
     }
@@ -335,6 +359,13 @@ public final class JobAdmission {
     private void checkLimits(JobPlan plan) {
         limits.checkResult(plan.estimate().resultBytes());
 
+        checkStagesAndVisits(plan);
+        if (mayPassLimit(plan)) {
+            limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSite.bytesOf(plan)));
+        }
+    }
+
+    private void checkStagesAndVisits(JobPlan plan) {
         estimateStages(plan);
         checkStagesAndVisits(
                 plan,
@@ -342,9 +373,6 @@ public final class JobAdmission {
                     walk.run();
                     return true;
                 }));
-        if (mayPassLimit(plan)) {
-            limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSite.bytesOf(plan)));
-        }
     }
 
     private JobRecord record(SubmitRequest request) {

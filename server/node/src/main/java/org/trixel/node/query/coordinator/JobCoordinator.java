@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.join.Join;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
@@ -287,6 +288,7 @@ public final class JobCoordinator {
         Usage total = traffic.total();
         replies.accept(ResultFrame.newBuilder()
                 .setTotal(total)
+                .addAllJoins(plan.job().joins().stream().map(Join::alias).toList())
                 .setUsage(Usage.newBuilder().setRetriedTasks(total.getRetriedTasks()))
                 .build());
     }

@@ -1,7 +1,6 @@
 package org.trixel.node.query.plan;
 
 import com.google.common.math.LongMath;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
@@ -22,7 +21,6 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -42,9 +40,6 @@ import org.trixel.model.work.YieldPoint;
 public record CostEstimate(
         long cells, long resultBytes, long haloBytes, long summaryBytes, long stepListBytes, PartialEstimate partials) {
     private static final double SPHERE_SQUARE_KM = 510e6;
-
-    /** An estimate may be off by this factor, if a batch's steps are uneven. */
-    private static final int NEAR = 16;
 
     /** A summary's total of one layer, with its count and its time. */
     private static final int BYTES_PER_TOTAL = 16;
@@ -78,31 +73,6 @@ public record CostEstimate(
                 (long) summaryBytes,
                 summaryBytes == 0 ? 0 : stepListBytes(plan),
                 PartialEstimate.of(plan, cells, filledGroups(plan, cells)));
-    }
-
-    /**
-     * Whether the plan that this is the estimate of reads at most so many cells, each counted once for each level. Where
-     * the estimate comes near, the steps of a rectilinear grid are counted exactly.
-     */
-    boolean readsAtMost(JobPlan plan, double limit) {
-        Job job = plan.job();
-        Schema schema = job.driver().schema();
-        int[] layers = job.driverLayers();
-        double levels = Math.max(
-                1,
-                schema.variables().stream()
-                        .mapToLong(variable -> {
-                            int first = schema.firstLayer(variable);
-                            return Arrays.stream(layers)
-                                    .filter(layer -> layer >= first && layer < first + variable.layerCount())
-                                    .count();
-                        })
-                        .max()
-                        .orElse(1));
-        double estimate = levels * cells / job.formulas().loops().visits();
-        return estimate <= NEAR * limit && schema.geometry() instanceof RectilinearGrid grid
-                ? levels * cellsIn(grid, job.region()) * StoredSteps.countOf(plan) <= limit
-                : estimate <= limit;
     }
 
     /** The size of the running values that a job keeps for the cells in a box; for a curvilinear grid, for all cells. */
@@ -196,6 +166,7 @@ public record CostEstimate(
                 case DatasetSpan.Listed(TimeRange times) ->
                     plan.batches(dataset, times).stream()
                             .mapToDouble(batch -> inRegion.applyAsDouble(batch)
+                                    * batch.shareAt(plan.snapshot())
                                     * (dataset.schema().isTimeless()
                                             ? ofBatch.applyAsLong(batch)
                                             : BucketStatistics.part(
@@ -217,7 +188,7 @@ public record CostEstimate(
     }
 
     /** Of a curvilinear grid, whose positions the catalog does not have, it counts all. */
-    private static long cellsIn(Geometry.Grid cells, Box region) {
+    static long cellsIn(Geometry.Grid cells, Box region) {
         if (!(cells instanceof RectilinearGrid grid)) {
             return (long) cells.rows() * cells.columns();
         }
@@ -232,7 +203,7 @@ public record CostEstimate(
         return rows * columns;
     }
 
-    private static ToDoubleFunction<StoredBatch> footprintShare(JobPlan plan, Box region) {
+    static ToDoubleFunction<StoredBatch> footprintShare(JobPlan plan, Box region) {
         Set<Trixel> cover = Set.copyOf(TrixelCover.ofBox(region, plan.tiling().level()));
         double ofCover =
                 Math.min(1, sphereShare(region) * (8L << 2 * plan.tiling().level()) / cover.size());

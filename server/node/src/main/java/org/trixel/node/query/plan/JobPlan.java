@@ -236,10 +236,9 @@ public final class JobPlan {
         if (behind.isPresent()) {
             return isUnreducedFrom(behind.get());
         }
-        CostEstimate cost = source.estimate();
         return memory.step(
                 record.getUser(),
-                () -> cost.readsAtMost(source, 2.0 * job.grouping().count()));
+                () -> CellsBehind.areAtMost(source, 2.0 * job.grouping().count()));
     }
 
     /** Whether any of the driver's first steps in the job's time is stamped at its end. It may wait for a core. */

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
 import org.trixel.job.Stage;
+import org.trixel.job.group.StampRule;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.time.Calendar;
@@ -38,11 +39,12 @@ public record PositionsJob(Dataset dataset, long stamp) {
         return "positions of %d x %d cells (%s)".formatted(grid.rows(), grid.columns(), grid.positionsSha256());
     }
 
-    /** A job may take the step to be a millisecond before its stamp. */
+    /** Its range holds whichever time a job takes the step to have. */
     public String text() {
         Calendar calendar = dataset.schema().calendar();
+        TimeRange times = StampRule.ofStatistics(calendar).timesOf(new TimeRange(stamp, stamp + 1));
         return "{from: '%1$s', time: ['%2$s', '%3$s'], group: {grid: '%1$s'}, compute: {north: min(lat), east: min(lon)}}"
-                .formatted(dataset.name(), calendar.format(stamp - 1), calendar.format(stamp + 1));
+                .formatted(dataset.name(), calendar.format(times.start()), calendar.format(times.end()));
     }
 
     Stage asStageOf(Job outer) {

@@ -54,14 +54,17 @@ public final class StoredSteps {
                 job.timeGroups().range());
     }
 
-    /** How many steps of its grid drive a job. */
-    static long countOf(JobPlan plan) {
+    /** Whether at most so many steps of its grid drive a job. */
+    static boolean areAtMost(JobPlan plan, double limit) {
         long count = 0;
         for (Collection<IngestUnit.Step> found : pagesOf(plan)) {
             count += found.size();
             MemoryAccount.current().release(MemoryUse.BATCHES);
+            if (count > limit) {
+                return false;
+            }
         }
-        return count;
+        return true;
     }
 
     /** The first of the steps that drive a job, as many as the catalog lists at once. */
@@ -128,7 +131,7 @@ public final class StoredSteps {
         return steps;
     }
 
-    private static boolean isInRange(Job job, IngestUnit.Step step) {
+    static boolean isInRange(Job job, IngestUnit.Step step) {
         return job.grouping()
                         .stamps()
                         .at(step, step.time(), time -> job.timeGroups().range().contains(time) ? 1 : 0)

@@ -1,5 +1,6 @@
 package org.trixel.node.query.stage;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -46,6 +47,7 @@ public final class StagePositions {
                 positions.add(block, pageOf(input, LATITUDES, block), pageOf(input, LONGITUDES, block));
             }
         }
+        checkState(!positions.isEmpty(), "A stored step gave no positions of its grid");
         known.put(grid, positions);
         return positions;
     }

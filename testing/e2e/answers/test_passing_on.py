@@ -1,0 +1,165 @@
+"""A stage, a saved dataset, a result file and an export mean what their source means."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from harness.cluster import eventually
+from harness.files import Stored, write_grid
+from harness.known import running
+from harness.saves import save
+
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
+MEAN = {"cell_methods": "time: mean"}
+SPRING = ["2016-02-20", "2016-03-10"]
+TWO_DAYS = ["2016-01-01", "2016-01-03"]
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 1, "nodes_per_site": 1}
+
+
+def write(mirror, name, hours, values, attributes=None, lat=(0, 1), lon=(0, 1), **options):
+    field = Stored(np.multiply.outer(np.asarray(values, float), np.ones((2, 2))), attributes or {})
+    return write_grid(mirror.folder / f"{name}.nc", lat, lon, list(hours), {"v": field}, **options)
+
+
+def load(mirror, name, file, **options):
+    mirror.cluster.call("dataset", "create", name, like=file, **options).succeeded()
+    mirror.cluster.call("ingest", name, file).succeeded()
+
+
+def by(period, name, time=None, aggregate="mean"):
+    job = {"from": name, "group": {"grid": name, "time": period}, "compute": {"v": f"{aggregate}({name}.v)"}}
+    return job | ({"time": time} if time else {})
+
+
+def series(mirror, job):
+    return xr.load_dataset(mirror.run(job)["output"], decode_times=False).v.fillna(-1)[:, 0, 0].values.tolist()
+
+
+def refusal(mirror, job, *options):
+    return mirror.cluster.call("run", mirror.write(job), *(options or ("-o", mirror.folder / "no.nc"))).failed()
+
+
+@pytest.mark.parametrize("calendar", ["noleap", "standard"])
+@pytest.mark.parametrize("stamp", [0, 12, 24])
+def test_a_refresh_of_any_range_keeps_every_step(mirror, random, calendar, stamp):
+    name, starts = f"{calendar}{stamp}", 24.0 * np.arange(45, 75)
+    bounds = np.stack([starts, starts + 24], 1)
+    mirror.load(name, write(mirror, name, starts + stamp, starts, MEAN, calendar=calendar, bounds=bounds))
+    days = series(mirror, by("day", name, SPRING))
+    load(mirror, f"{name}_file", mirror.check(by("step", name, SPRING))["output"])
+    assert series(mirror, by("day", f"{name}_file", SPRING)) == days
+    assert series(mirror, {"with": {"s": by("step", name, SPRING)}} | by("day", "s", SPRING)) == days
+
+    edges = ["2016-02-27", "2016-02-28", "2016-02-29", "2016-02-29T12:00", "2016-03-01", "2016-03-02"]
+    drawn = [sorted(random.choice(edges, 2, replace=False).tolist()) for _ in range(3)]
+    for time in [SPRING, ["2016-02-29", SPRING[1]], *drawn]:
+        save(mirror, f"{name}_saved", by("step", name, time))
+        assert series(mirror, by("day", f"{name}_saved", SPRING)) == days, time
+
+
+def test_a_curvilinear_stage_finds_its_positions_after_a_leap_day(mirror):
+    ends, (y, x) = 24.0 * np.arange(50, 70), np.mgrid[:2, :2]
+    options = {"calendar": "noleap", "bounds": np.stack([ends - 24, ends], 1)}
+    mirror.load("ice", write(mirror, "ice", ends, ends, MEAN, 60 + y + x / 10, x + y / 5, **options))
+    march = ["2016-03-01", "2016-03-05"]
+    job = {"with": {"s": by("day", "ice", march)}, "from": "s", "compute": {"n": "count(s.v)"}}
+    assert mirror.check(job)["cells_scanned"] == 16
+
+
+def test_no_stage_of_a_save_may_cut_a_period(mirror):
+    mirror.load("days", write(mirror, "days", 24 * np.arange(60), np.arange(60)))
+    whole, late, early = ["2016-01-01", "2016-03-01"], ["2016-01-20", "2016-03-01"], ["2016-01-01", "2016-02-20"]
+    for number, (inner, outer, time) in enumerate(
+        [("month", "month", None), ("month", "step", None), ("month", "month", whole), ("day", "month", whole)]
+    ):
+        save(mirror, f"cut{number}", {"with": {"s": by(inner, "days", whole)}} | by(outer, "s", time))
+        for part in (late, early):
+            job = {"with": {"s": by(inner, "days", part)}} | by(outer, "s", time)
+            assert "inside a period" in refusal(mirror, job, "--save", f"cut{number}")
+        assert series(mirror, by("month", f"cut{number}", whole)) == [15, 45]
+
+
+def test_a_cancelled_save_stores_nothing(mirror):
+    cluster = mirror.cluster
+    load(mirror, "years", write(mirror, "years", 24 * np.arange(2000), np.arange(2000)))
+    job = {"from": "years", "time": ["2016-01-01", "2021-01-01"], "group": {"time": "day"}}
+    job["compute"] = {f"v{power}": f"mean(pow(years.v, 1 / {power}))" for power in range(1, 9)}
+
+    def cells():
+        return cluster.json("dataset", "show", "slow")["cells"]
+
+    with running(cluster, "run", mirror.write(job), "--save", "slow") as saving:
+        eventually(lambda: cluster.call("dataset", "show", "slow").status == 0, "the storing begins")
+        listed = cluster.json("jobs")["jobs"][0]
+        cluster.call("cancel", listed["job"]).succeeded()
+        when_cancelled = cells()
+        saving.communicate()
+    # On a starved machine, the commit may come before the cancellation.
+    assert when_cancelled or (listed["state"], saving.returncode, cells()) == ("running", 2, 0)
+
+
+@pytest.mark.parametrize("kind", ["totals", "sums"])
+def test_totals_and_overlapping_sums_are_not_added_up_by_any_road(mirror, kind):
+    hours = np.arange(1.0, 49)
+    if kind == "totals":
+        options, periods, cause = {"totals": "v=running", "restart": "1d"}, ["step", "hour", "6h"], "running totals"
+        load(mirror, kind, write(mirror, kind, hours, (hours - 1) % 24 + 1), stamps="end", **options)
+    else:
+        options, periods, cause = {}, ["step"], "overlap"
+        bounds = np.stack([hours - 24, hours], 1)
+        load(mirror, kind, write(mirror, kind, hours, 0 * hours + 24, {"cell_methods": "time: sum"}, bounds=bounds))
+    for period in periods:
+        stage = by(period, kind, TWO_DAYS, "max")
+        assert cause in refusal(mirror, {"with": {"s": stage}} | by("day", "s", TWO_DAYS, "sum"))
+        save(mirror, f"{kind}_{period}", stage)
+        assert cause in refusal(mirror, by("day", f"{kind}_{period}", TWO_DAYS, "sum"))
+
+    (export,) = mirror.cluster.json("export", kind, "-o", mirror.folder / kind)["files"]
+    xr.load_dataset(export, decode_times=False).to_netcdf(rewritten := mirror.folder / f"{kind}_again.nc")
+    for name, file in [(f"{kind}_e", rewritten), (f"{kind}_r", mirror.run(by("step", kind, TWO_DAYS))["output"])]:
+        if options:
+            assert cause in mirror.cluster.call("dataset", "create", name, like=file).failed()
+        load(mirror, name, file, **options)
+        assert cause in refusal(mirror, by("day", name, TWO_DAYS, "sum"))
+
+
+def test_what_fell_can_be_had_from_a_stage_of_totals(mirror):
+    hours = np.arange(1.0, 49)
+    file = write(mirror, "land", hours, (hours - 1) % 24 + 1)
+    load(mirror, "land", file, totals="v=running", restart="1d", stamps="end")
+    assert series(mirror, {"with": {"s": by("day", "land", TWO_DAYS, "max")}} | by("2d", "s", None, "sum")) == [48]
+    message = refusal(mirror, {"with": {"s": by("step", "land", TWO_DAYS)}} | by("day", "s", TWO_DAYS, "sum"))
+    assert series(mirror, message.split("\n", 1)[1]) == [24, 24]
+
+
+def test_bilinear_regridding_takes_a_zonal_cell_once(mirror):
+    load(mirror, "t", write(mirror, "t", [0], [7], lon=(10, 20)))
+    zonal = by("day", "t", TWO_DAYS) | {"group": {"grid": "t", "keep": "lat", "time": "day"}}
+    job = by("day", "z", None, "sum") | {"group": {"grid": "t", "regrid": "bilinear", "time": "2d"}}
+    assert series(mirror, {"with": {"z": zonal}} | job) == [7]
+
+
+@pytest.mark.parametrize("steps_a_file", [1, 4])
+def test_steps_outside_their_bounds_count_where_they_are_stamped(mirror, steps_a_file):
+    name = f"closed{steps_a_file}"
+    files = [
+        write(mirror, f"{name}_{ends[0]}", ends, ends, MEAN, bounds=np.stack([ends - 24, ends - 0.25], 1))
+        for ends in 24 * np.arange(1, 5).reshape(-1, steps_a_file)
+    ]
+    mirror.create(name, files[0])
+    for file in files:
+        mirror.ingest(name, file)
+    job = by("step", name, ["2016-01-03", "2016-01-05"])
+    assert series(mirror, job) == [48, 72]
+    mirror.check({"with": {"s": job}} | by("day", "s"))
+
+
+def test_a_job_without_steps_reports_its_joins(mirror):
+    mirror.load("one", write(mirror, "one", [0], [1]))
+    job = by("step", "one", SPRING) | {"join": {"same": {"dataset": "one", "match": "cell"}}}
+    assert mirror.run(job)["unmatched"] == {"same": 0}
