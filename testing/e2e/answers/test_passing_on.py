@@ -33,7 +33,7 @@ def load(mirror, name, file, **options):
 
 def by(period, name, time=None, aggregate="mean"):
     job = {"from": name, "group": {"grid": name, "time": period}, "compute": {"v": f"{aggregate}({name}.v)"}}
-    return job | ({"time": time} if time else {})
+    return job | ({"time": list(time)} if time else {})
 
 
 def series(mirror, job):
@@ -163,3 +163,17 @@ def test_a_job_without_steps_reports_its_joins(mirror):
     mirror.load("one", write(mirror, "one", [0], [1]))
     job = by("step", "one", SPRING) | {"join": {"same": {"dataset": "one", "match": "cell"}}}
     assert mirror.run(job)["unmatched"] == {"same": 0}
+
+
+def test_an_instant_does_not_move_with_the_sums_beside_it(mirror):
+    hours, ones = 6 * np.arange(9), np.ones((9, 2, 2))
+    variables = {"tp": Stored(ones, {"cell_methods": "time: sum"}), "v": ones.cumsum(0)}
+    bounds = np.stack([hours - 6, hours], 1)
+    mirror.load("era", write_grid(mirror.folder / "era.nc", [0, 1], [0, 1], hours, variables, bounds=bounds))
+    daily, both = by("day", "era", TWO_DAYS, "max"), {"compute": {"v": "max(era.v)", "tp": "sum(era.tp)"}}
+    assert "instantaneous" in mirror.refuses(daily | both)
+    joined = daily | {"join": {"w": {"dataset": "era", "match": "cell"}}, "compute": {"v": "max(w.v)"}}
+    stage = by("step", "era", ["2015-12-31", "2016-01-04"]) | both
+    for job in daily, joined, {"with": {"s": stage}} | by("day", "s", TWO_DAYS, "max"):
+        assert series(mirror, job) == [4, 8]
+        mirror.check(job)

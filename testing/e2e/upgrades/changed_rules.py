@@ -1,4 +1,4 @@
-"""A job whose answer differs between the rules of format 6 and the present ones, in both ways that it can."""
+"""Jobs whose answers differ between the rules of earlier formats and the present ones."""
 
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,13 @@ JOB = {
     "compute": {"cells": "count(ice.area)"},
 }
 EARLIER_COUNTS, PRESENT_COUNTS = [0, 36], [72, 0]
+# Before format 8, it counts each cell twice.
+ZONAL_JOB = {
+    "with": {"zonal": JOB | {"group": {"grid": "ice", "keep": "lat"}}},
+    "from": "zonal",
+    "group": {"grid": "ice", "regrid": "bilinear"},
+    "compute": {"cells": "count(zonal.cells)"},
+}
 
 
 def write_inputs(folder: Path) -> Path:

@@ -69,7 +69,6 @@ def unpack(release, old):
 
 def finalize_and_see_that_versions_keep_their_rules(mirror):
     cluster, job = mirror.cluster, changed_rules.JOB
-    mirror.load("ice", changed_rules.write_inputs(mirror.folder))
     before = changed_rules.check(mirror, changed_rules.EARLIER_COUNTS)
     assert ["upgrade finalize" in warning for warning in before["warnings"]] == [True, True]
     daily = job | {"group": {"degrees": 90, "time": "day"}}
@@ -106,7 +105,15 @@ def test_a_stored_cluster_gives_the_same_bits_and_goes_on(tmp_path, release):
         assert cluster.json("ingest", "air", old / "air-0.nc")["version"] == reports[-1]["snapshot"] + 1
         cluster.await_full_replication()
         _, newcomer = cluster.add("tallgrass", count=2)
-        finalize_and_see_that_versions_keep_their_rules(Mirror(cluster, tmp_path))
+        mirror = Mirror(cluster, tmp_path)
+        mirror.load("ice", changed_rules.write_inputs(tmp_path))
+        before = mirror.run(changed_rules.JOB)["snapshot"]
+        if cluster.json("upgrade", "status")["format"] == 6:
+            finalize_and_see_that_versions_keep_their_rules(mirror)
+        cluster.json("upgrade", "finalize")
+        changed_rules.check(mirror, [1] * 72, changed_rules.ZONAL_JOB)
+        earlier = changed_rules.check(mirror, ([2] * 18 + [1] + [2] * 17) * 2, changed_rules.ZONAL_JOB, snapshot=before)
+        assert "twice" in " ".join(earlier["warnings"])
         cluster.json("dataset", "drop", "air", yes=True)
         cluster.json("dataset", "create", "air", like=old / "air-0.nc")
         assert cluster.json("ingest", "air", old / "air-2.nc")["replaced"] == 0

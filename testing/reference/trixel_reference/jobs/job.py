@@ -72,9 +72,18 @@ def parse_job(source, find_dataset, folder=Path()):
     names |= running.nexts.keys()
     levels = _resolve_variables(per_cell, schemas, select, names, loops)
     driving = getattr(in_space, "driving", None) or region
-    shifts = shifts_of(driver, [variable.name for variable in levels if variable.alias == alias])
+    selves = [name for name, join in joins.items() if join.dataset is driver]
+    read = [each.name for each in levels if each.alias == alias] or [
+        each.name for each in levels if each.alias in selves
+    ]
+    shifts = shifts_of(driver, read, aggregated_names(aggregates, alias))
     groups = in_time, by, in_space
     return Job(alias, driver, joins, time, driving, where, *groups, entries, aggregates, levels, loops, shifts, running)
+
+
+def aggregated_names(aggregates: list[Aggregate], alias: str) -> list[str]:
+    found = [leaf for each in aggregates for leaf in leaves(each.arguments[0])]
+    return [leaf.name for leaf in found if isinstance(leaf, Variable) and leaf.alias == alias]
 
 
 class _PlainLoader(yaml.BaseLoader):

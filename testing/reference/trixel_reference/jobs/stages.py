@@ -14,9 +14,11 @@ from ..errors import require
 from ..geometry.grid import Grid
 from ..geometry.sphere import POLE, TURN, Positions, wrap
 from .execution import execute
+from .expressions import Aggregate, leaves
 from .fields import mapping
 from .groups import Steps
-from .job import Job, load, parse_job
+from .job import Job, aggregated_names, load, parse_job
+from .stamps import shifts_of
 
 # An axis's centres, and their doubled lower and upper edges.
 _WHOLE = {"lat": np.array([[0], [-2 * POLE], [2 * POLE]]), "lon": np.array([[0], [-TURN], [TURN]])}
@@ -44,6 +46,15 @@ def parse_with_stages(source: dict | str | Path, find_dataset: Callable) -> Job:
     return job
 
 
+def _sampling(job: Job, entry: str) -> dict[str, list[str]]:
+    if job.shifts == (0,):
+        return {}
+    aggregates = [leaf for leaf in leaves(job.entries[entry]) if isinstance(leaf, Aggregate)]
+    read = aggregated_names(aggregates, job.driver_alias)
+    is_instant = isinstance(job.time_groups, Steps) and read and shifts_of(job.driver, read, read) == (0,)
+    return {"method": ["point" if is_instant else "mean"]}
+
+
 @dataclass
 class Stage:
     """It has what a job needs of a dataset."""
@@ -59,8 +70,7 @@ class Stage:
         further = {name: tuple(values) for name, values in periods.items() if name != "time"}
         further |= {name: tuple(by.labels) for name, by in job.by.items()}
         further |= {name: tuple(values) for name, values in job.space_groups.dimensions.items() if name == "region"}
-        sampling = {"method": ["mean"]} if job.shifts != (0,) else {}
-        variables = {name: Description(None, further, sampling=sampling) for name in job.entries}
+        variables = {name: Description(None, further, sampling=_sampling(job, name)) for name in job.entries}
         calendar = job.driver.schema.calendar if "time" in periods else None
         if "x" in job.space_groups.dimensions:
             self.schema = replace(job.driver.schema, calendar=calendar, variables=variables)

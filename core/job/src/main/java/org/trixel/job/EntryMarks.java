@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.job.expression.ComputeEntry;
+import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.Expression.Value;
 import org.trixel.job.group.CalendarPeriods;
 import org.trixel.job.group.FixedPeriods;
@@ -14,6 +15,7 @@ import org.trixel.job.group.TimeGroups;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Restart;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
@@ -41,6 +43,11 @@ final class EntryMarks {
         }
         if (!keepsStampsOfStatistics()) {
             return TimeSampling.UNKNOWN;
+        }
+        if (!job.formats().isBeforeFormat8()
+                && reads(entry, /* ofStatistics= */ false)
+                && !reads(entry, /* ofStatistics= */ true)) {
+            return new TimeSampling("point", "");
         }
         if (driving(sums, entry).findAny().isPresent()) {
             return new TimeSampling("sum", "");
@@ -77,6 +84,19 @@ final class EntryMarks {
     /** Steps that are stamped at their end keep those stamps, so their readers must move them too. */
     private boolean keepsStampsOfStatistics() {
         return job.grouping().stamps() != StampRule.AS_STAMPED && job.timeGroups() instanceof StepPeriods;
+    }
+
+    /** Whether it aggregates any of the driver's statistics, or else any of its instants. */
+    private boolean reads(ComputeEntry entry, boolean ofStatistics) {
+        Schema schema = job.driver().schema();
+        return entry.expression()
+                .contains(part -> part instanceof Expression.Aggregated(int index)
+                        && schema
+                                .variablesOf(job.formulas()
+                                        .drivingLayersIn(
+                                                job.aggregates().get(index).argument()))
+                                .stream()
+                                .anyMatch(variable -> schema.isStatistic(variable) == ofStatistics));
     }
 
     private static Stream<Value> driving(AddedValues kind, ComputeEntry entry) {

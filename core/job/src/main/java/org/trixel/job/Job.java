@@ -143,7 +143,7 @@ public final class Job {
         return Optional.ofNullable(inputs.get(dataset.name()));
     }
 
-    /** Whether {@link JobFormats#countsLoneColumnTwice} bears on it. */
+    /** Whether it regrids a zonal or global mean bilinearly. */
     public boolean regridsLoneColumnBilinearly() {
         return driver().schema().geometry() instanceof RectilinearGrid grid
                 && grid.columns() == 1

@@ -30,6 +30,7 @@ import org.trixel.job.join.Join;
 import org.trixel.job.join.JoinReader;
 import org.trixel.job.text.JobField;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -71,9 +72,7 @@ final class JobBinder {
         JobFormulas formulas =
                 FormulaReader.read(spec.get("running"), spec.get("where"), by.keys(), spec.get("compute"), names);
 
-        StampRule stamps = spec.formats().hasEarlierRules()
-                ? StampRule.AS_STAMPED
-                : StampRule.of(driver.schema(), formulas.layersOf(Expression.Value.DRIVER));
+        StampRule stamps = stampRule(driver, aliases, formulas);
         List<Join> joins = new ArrayList<>();
         spec.get("join")
                 .members()
@@ -91,7 +90,7 @@ final class JobBinder {
                         driver,
                         grid,
                         spec.formats().hasEarlierRules(),
-                        spec.formats().countsLoneColumnTwice(),
+                        spec.formats().isBeforeFormat8(),
                         dataset -> Optional.ofNullable(inputs.get(dataset.name()))
                                 .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);
@@ -175,5 +174,17 @@ final class JobBinder {
                         "There is no dataset '%s'. See what exists with 'trixel dataset list', or make it with "
                                 + "'trixel dataset create'.",
                         name));
+    }
+
+    private StampRule stampRule(Dataset driver, Map<String, Dataset> aliases, JobFormulas formulas) {
+        Schema schema = driver.schema();
+        int[] layers = formulas.layersOf(Expression.Value.DRIVER);
+        if (spec.formats().isBeforeFormat8()) {
+            return spec.formats().hasEarlierRules() ? StampRule.AS_STAMPED : StampRule.of(schema, layers);
+        }
+        List<Dataset> joined = spec.get("join").members().keySet().stream()
+                .map(alias -> requireNonNull(aliases.get(alias)))
+                .toList();
+        return StampRule.of(driver, joined, formulas);
     }
 }

@@ -19,8 +19,8 @@ public record JobFormats(int ofSnapshot, int ofPartials) {
         return hasEarlierRules(ofSnapshot);
     }
 
-    /** Whether bilinear regridding takes a zonal mean's one column as both its western and its eastern neighbour. */
-    public boolean countsLoneColumnTwice() {
+    /** Whether bilinear regridding counts a zonal mean's cells twice, and some instants move with the means beside them. */
+    public boolean isBeforeFormat8() {
         return ofSnapshot < 8;
     }
 

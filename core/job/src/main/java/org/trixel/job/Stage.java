@@ -88,7 +88,7 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
 
     /** What is made of statistics is one too, whatever its periods. */
     private static TimeSampling samplingOf(ResultLayout.Entry entry, Job job) {
-        return entry.sampling().isStatistic() || job.grouping().stamps() == StampRule.AS_STAMPED
+        return !entry.sampling().equals(TimeSampling.UNKNOWN) || job.grouping().stamps() == StampRule.AS_STAMPED
                 ? entry.sampling()
                 : TimeSampling.MEAN;
     }

@@ -64,7 +64,7 @@ record StepAmountsJob(String alias, Dataset dataset, String variable, List<Step>
                     : formula);
         } else {
             // Only a driving cell can be joined to the step before its own.
-            job.keySet().retainAll(List.of("from", "time", "region", "group"));
+            job.keySet().retainAll(List.of("with", "from", "time", "region", "group"));
             job.put("from", dataset.name());
             List.of(joins, select, running, compute).forEach(Map::clear);
             compute.put("amount", "sum(" + amount + ")");

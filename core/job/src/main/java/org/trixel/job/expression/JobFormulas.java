@@ -52,6 +52,13 @@ public record JobFormulas(
         return values;
     }
 
+    /** Ascending, with at least one of each of the driver's variables that a formula reads. */
+    public int[] drivingLayersIn(Expression formula) {
+        Set<Expression.Value> values = new HashSet<>();
+        collectValues(formula, Expression.Value.DRIVER, values);
+        return values.stream().mapToInt(this::anyLayerOf).sorted().toArray();
+    }
+
     /** How many different numbers, variables and operations all the formulas have between them. */
     public int distinctSteps() {
         Set<Expression> steps = new HashSet<>();

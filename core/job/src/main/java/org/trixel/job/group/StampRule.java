@@ -6,7 +6,11 @@ import java.time.LocalDate;
 import java.time.Month;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.JobFormulas;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
@@ -35,6 +39,31 @@ public enum StampRule {
 
     private static final String POINT = "point";
 
+    /** A job that reads nothing of its driver goes by what it reads of the same dataset through joins. */
+    public static StampRule of(Dataset driver, List<Dataset> joined, JobFormulas formulas) {
+        Schema schema = driver.schema();
+        int[] own = formulas.layersOf(Expression.Value.DRIVER);
+        StampRule rule = of(
+                schema,
+                own.length > 0
+                        ? own
+                        : IntStream.range(0, joined.size())
+                                .filter(join -> joined.get(join).name().equals(driver.name()))
+                                .flatMap(join -> IntStream.of(formulas.layersOf(join)))
+                                .sorted()
+                                .toArray());
+        boolean isMixed = rule != AS_STAMPED
+                && formulas.aggregates().stream()
+                        .anyMatch(aggregate ->
+                                !schema.variablesOf(formulas.drivingLayersIn(aggregate.argument())).stream()
+                                        .allMatch(schema::isStatistic));
+        return isMixed ? mixed(schema.calendar()) : rule;
+    }
+
+    private static StampRule mixed(Calendar calendar) {
+        return calendar == Calendar.STANDARD ? MIXED : MIXED_IN_EQUAL_YEARS;
+    }
+
     /** @param layers those of the driver that the job reads */
     public static StampRule of(Schema driver, int[] layers) {
         if (driver.timing() != Schema.Timing.BOUNDED) {
@@ -47,7 +76,7 @@ public enum StampRule {
         boolean readsInstants =
                 read.stream().anyMatch(variable -> variable.sampling().method().equals(POINT));
         if (readsInstants && layers.length > 0) {
-            return driver.calendar() == Calendar.STANDARD ? MIXED : MIXED_IN_EQUAL_YEARS;
+            return mixed(driver.calendar());
         }
         return ofStatistics(driver.calendar());
     }

@@ -11,8 +11,9 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.store.KeyValueStore;
@@ -21,24 +22,25 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.Entry;
 
 /**
- * Until an upgrade is final, this release must do with each entry exactly what the earlier one does. The resource has every
- * row, log included, that the code of commit 517434b7 stored for the fuzzer's valid commands of all kinds, and for repeats
- * of them. It never changes.
+ * Until an upgrade is final, this release must do with each entry exactly what the earlier one does. Each resource has every
+ * row, log included, that a release (517434b7 for format 6, 7c17572e for 7) stored for the fuzzer's valid commands of all
+ * kinds, and for repeats of them. They never change.
  */
 class EarlierFormatTest {
     private static final HexFormat HEX = HexFormat.of();
 
-    @Test
-    void aLogOfFormatSixGivesTheSameRowsAsItDidThen(@TempDir Path folder) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7})
+    void aLogOfAnEarlierFormatGivesTheSameRowsAsItDidThen(int format, @TempDir Path folder) throws IOException {
         List<String> then;
         try (InputStream text = new GZIPInputStream(
-                Resources.getResource("state-format-6.hex.gz").openStream())) {
+                Resources.getResource("state-format-" + format + ".hex.gz").openStream())) {
             then = new String(text.readAllBytes(), UTF_8).lines().toList();
         }
         List<String> now = new ArrayList<>();
         KeyValueStore store = new RocksStore(folder.resolve("state"));
         try (CatalogReplica replica = new CatalogReplica(store, Samples.federation(5, 5, 5), 10_000, () -> {})) {
-            replica.setFoundingFormat(() -> 6);
+            replica.setFoundingFormat(() -> format);
             for (String row : then) {
                 if (row.startsWith(hexOf(CatalogTable.RECENT_ENTRIES.key))) {
                     replica.apply(Entry.parseFrom(HEX.parseHex(row.substring(row.indexOf(' ') + 1))));

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.LogProto;
@@ -24,17 +26,18 @@ import org.trixel.catalog.v1.MemberRecord;
 import org.trixel.protocol.v1.FormatProto;
 
 class FormatGateTest {
-    /** The list is of format 6, and never changes. Command.Finalize is in it since it is the way out of that format. */
-    @Test
-    void whateverWasAddedToTheLogHasAMark() throws IOException {
+    /** The lists never change. Command.Finalize is in them since it is the way out of their formats. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7})
+    void whateverWasAddedToTheLogHasAMark(int format) throws IOException {
         Map<String, Set<Integer>> unmarked = new TreeMap<>();
-        gather(Entry.getDescriptor(), unmarked);
-        gather(Command.getDescriptor(), unmarked);
+        gather(Entry.getDescriptor(), format, unmarked);
+        gather(Command.getDescriptor(), format, unmarked);
 
         assertThat(unmarked.entrySet().stream().map(Object::toString))
-                .as("the numbers without a mark, such as [(trixel.v1.since_format) = 7]")
+                .as("the numbers without the mark of a later format, such as [(trixel.v1.since_format) = 8]")
                 .containsExactlyInAnyOrderElementsOf(
-                        Resources.readLines(Resources.getResource("log-format-6.txt"), UTF_8));
+                        Resources.readLines(Resources.getResource("log-format-" + format + ".txt"), UTF_8));
     }
 
     @Test
@@ -61,21 +64,21 @@ class FormatGateTest {
         assertThat(FormatGate.cutTo(9, with)).isEqualTo(with);
     }
 
-    private static void gather(Descriptor type, Map<String, Set<Integer>> unmarked) {
+    private static void gather(Descriptor type, int format, Map<String, Set<Integer>> unmarked) {
         Set<Integer> numbers = new TreeSet<>();
         if (unmarked.putIfAbsent(type.getFullName(), numbers) != null) {
             return;
         }
         for (FieldDescriptor field : type.getFields()) {
-            if (field.getOptions().hasExtension(FormatProto.sinceFormat)) {
+            if (field.getOptions().getExtension(FormatProto.sinceFormat) > format) {
                 continue;
             }
             numbers.add(field.getNumber());
             if (field.getType() == FieldDescriptor.Type.MESSAGE) {
-                gather(field.getMessageType(), unmarked);
+                gather(field.getMessageType(), format, unmarked);
             } else if (field.getType() == FieldDescriptor.Type.ENUM) {
                 field.getEnumType().getValues().stream()
-                        .filter(value -> !value.getOptions().hasExtension(FormatProto.valueSinceFormat))
+                        .filter(value -> value.getOptions().getExtension(FormatProto.valueSinceFormat) <= format)
                         .forEach(value -> unmarked.computeIfAbsent(
                                         value.getType().getFullName(), _ -> new TreeSet<>())
                                 .add(value.getNumber()));

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.trixel.job.Job;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.StampRule;
+import org.trixel.job.join.Join;
 import org.trixel.node.query.plan.JobPlan;
 
 /** Warns of a job whose snapshot is from before an upgrade, where that release's rules bear on the answer. */
@@ -12,7 +13,7 @@ final class EarlierRules {
     private EarlierRules() {}
 
     static List<String> warningsFor(JobPlan plan) {
-        if (!plan.job().formats().countsLoneColumnTwice()) {
+        if (!plan.job().formats().isBeforeFormat8()) {
             return List.of();
         }
         return plan.withInputs().stream()
@@ -32,6 +33,15 @@ final class EarlierRules {
                     .formatted(job.driver().name()));
         }
         if (!job.formats().hasEarlierRules()) {
+            if (job.grouping().stamps()
+                            != StampRule.of(
+                                    job.driver(),
+                                    job.joins().stream().map(Join::dataset).toList(),
+                                    job.formulas())
+                    && plan.beginsWithEndStamps()) {
+                found.add("the instants of '%s' count in the period that ends at them"
+                        .formatted(job.driver().name()));
+            }
             return found.build();
         }
         if (StampRule.of(job.driver().schema(), job.driverLayers()) != StampRule.AS_STAMPED
