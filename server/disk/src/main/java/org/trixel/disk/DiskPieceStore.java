@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.file.DurableFiles;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.PieceBytes;
 
@@ -53,7 +54,7 @@ public final class DiskPieceStore implements PieceStore {
     /** Creates the folder if need be, and finds every piece that was synced there. */
     public static DiskPieceStore open(Path folder) {
         try {
-            FolderSync.create(folder);
+            DurableFiles.createFolder(folder);
         } catch (IOException e) {
             throw failure("open", folder, e);
         }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.trixel.model.file.DurableFiles;
 
 /**
  * Crash recovery by log replay. It scans the segments from the last record that the {@link PieceIndex} knows, and
@@ -64,8 +65,8 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
         }
         if (!records.isEmpty()) {
             // A killed process leaves records that are whole but only in the page cache, and these now count as kept.
-            FolderSync.sync(segments.path(segment));
-            FolderSync.sync(segments.folder());
+            DurableFiles.sync(segments.path(segment));
+            DurableFiles.sync(segments.folder());
         }
         return records;
     }

@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.file.DurableFiles;
 
 /**
  * The read side of a store's segment files. It knows their lengths, caches open channels and memory mappings, and
@@ -67,7 +68,7 @@ final class SegmentFiles implements AutoCloseable {
                                 MoreExecutors.newDirectExecutorService());
                     }
                 });
-        FolderSync.create(folder);
+        DurableFiles.createFolder(folder);
         try (Stream<Path> files = Files.list(folder)) {
             for (Path file : files.toList()) {
                 Matcher name = NAME.matcher(file.getFileName().toString());
@@ -121,7 +122,7 @@ final class SegmentFiles implements AutoCloseable {
     /** Leaves a mark beside a segment that has bytes which the index knows nothing of, so that it is never deleted. */
     void keep(int segment) throws IOException {
         Files.write(markOf(segment), new byte[0]);
-        FolderSync.sync(folder);
+        DurableFiles.sync(folder);
     }
 
     boolean isKept(int segment) {

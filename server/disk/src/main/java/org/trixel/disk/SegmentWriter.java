@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.file.DurableFiles;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.codec.LittleEndian;
 
@@ -83,7 +84,7 @@ final class SegmentWriter {
         }
         if (channel == null) {
             channel = disk.create(segments.path(++segment));
-            FolderSync.sync(segments.folder());
+            DurableFiles.sync(segments.folder());
         }
         return channel;
     }

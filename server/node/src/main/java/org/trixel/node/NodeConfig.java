@@ -22,6 +22,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.file.DurableFiles;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.RetentionPolicy;
@@ -215,9 +216,9 @@ public record NodeConfig(
     }
 
     public void write(Path path) throws IOException {
-        YAML.writeValue(
-                path.toFile(),
-                new File(
+        DurableFiles.write(
+                path,
+                YAML.writeValueAsBytes(new File(
                         name,
                         dir.toString(),
                         listen,
@@ -241,7 +242,7 @@ public record NodeConfig(
                         http.port().orElse(null),
                         http.certificate().map(Path::toString).orElse(null),
                         http.key().map(Path::toString).orElse(null),
-                        http.url().orElse(null)));
+                        http.url().orElse(null))));
     }
 
     private static File parse(Path path) {

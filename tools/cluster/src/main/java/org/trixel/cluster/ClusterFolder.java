@@ -1,12 +1,13 @@
 package org.trixel.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,6 +17,8 @@ import org.trixel.cluster.process.DaemonProcess;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
+import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.ClientTokens;
 
@@ -48,7 +51,7 @@ record ClusterFolder(Path root) {
     /** Creates the folder if need be, and resolves its real path, since that identifies the cluster's processes. */
     static ClusterFolder create(Path dir) {
         try {
-            return new ClusterFolder((Files.isDirectory(dir) ? dir : Files.createDirectories(dir)).toRealPath());
+            return new ClusterFolder(DurableFiles.createFolder(dir).toRealPath());
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "%s cannot be a cluster's folder: %s", dir, e);
         }
@@ -117,7 +120,11 @@ record ClusterFolder(Path root) {
 
     /** {@code cluster.json} is written last, so a set-up that was cut short counts for nothing. */
     boolean holdsCluster() {
-        return Files.exists(stateFile());
+        try {
+            return FileStatus.exists(stateFile());
+        } catch (IOException e) {
+            throw unreadable(stateFile(), e);
+        }
     }
 
     ClusterState state() {
@@ -179,8 +186,6 @@ record ClusterFolder(Path root) {
     }
 
     static void replaceText(Path file, String text) throws IOException {
-        Path draft = file.resolveSibling("." + file.getFileName() + ".new");
-        Files.writeString(draft, text);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.write(file, text.getBytes(UTF_8));
     }
 }

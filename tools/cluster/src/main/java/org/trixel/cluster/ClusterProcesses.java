@@ -12,6 +12,7 @@ import java.util.Map;
 import org.trixel.cluster.process.Await;
 import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Member;
+import org.trixel.model.file.DurableFiles;
 import org.trixel.node.Node;
 import org.trixel.node.NodeConfig;
 import org.trixel.node.process.CrashReportProcess;
@@ -83,7 +84,7 @@ final class ClusterProcesses {
     private Process start(Member member, ClusterSpec spec) throws IOException {
         // A node that was killed a moment ago may hold its ports yet. If they stay taken, the new one will say so.
         Await.until(PORT_TIMEOUT, () -> PortAllocator.isFree(member.port()) && PortAllocator.isFree(member.raftPort()));
-        Files.createDirectories(folder.dataFolder(member.name()));
+        DurableFiles.createFolder(folder.dataFolder(member.name()));
         List<String> networkOptions = spec.wan().needsEmulator()
                 ? List.of("-Djdk.net.hosts.file=" + folder.hostsFile(member.site()))
                 : List.of();

@@ -3,7 +3,6 @@ package org.trixel.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.file.DurableFiles;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.HttpSettings;
 import org.trixel.node.NodeConfig;
@@ -58,7 +58,7 @@ final class ClusterSetup {
         for (Member member : federation.members()) {
             int httpPort = httpPorts.next();
             String name = member.name();
-            Path data = Files.createDirectories(folder.dataFolder(name));
+            Path data = DurableFiles.createFolder(folder.dataFolder(name));
             NodeCredentials credentials = issue(folder, authority, member);
             new NodeConfig(
                             name,

@@ -1,9 +1,7 @@
 package org.trixel.cluster;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -63,9 +61,7 @@ final class NewNodeSetup {
     /** Lets an older node find the catalog after the loss of its disk, even if all the voters are newer nodes. */
     static void addToSeedMembers(List<Path> configs, List<Member> joined) throws IOException {
         for (Path config : configs) {
-            Path draft = config.resolveSibling("." + config.getFileName() + ".new");
-            readConfig(config).withJoined(joined).write(draft);
-            Files.move(draft, config, StandardCopyOption.ATOMIC_MOVE);
+            readConfig(config).withJoined(joined).write(config);
         }
     }
 }

@@ -1,5 +1,7 @@
 package org.trixel.protocol.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -44,6 +46,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.trixel.model.file.DurableFiles;
 
 /**
  * A federation's private certificate authority. The operator's tools use it to issue each node's
@@ -140,8 +143,9 @@ public final class CertificateAuthority {
         NodeCredentials files = new NodeCredentials(
                 folder.resolve("authority.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key"));
         PrivateFolders.create(folder);
-        Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
-        Files.writeString(files.certificate(), chainFor(node, hosts, nodeKeys.getPublic()));
+        DurableFiles.write(files.authority(), pem("CERTIFICATE", certificate).getBytes(UTF_8));
+        DurableFiles.write(
+                files.certificate(), chainFor(node, hosts, nodeKeys.getPublic()).getBytes(UTF_8));
         PrivateFolders.write(
                 files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
         return files;

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -27,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 
 /**
  * A node's revocation list: the removed nodes, whose certificates no longer count. A <i>revocation</i> is a line of text,
@@ -107,10 +107,7 @@ public final class Revocations {
             if (!unsaved.isEmpty()) {
                 // The first line break ends a line that a crash has torn.
                 Files.writeString(file, "\n" + String.join("\n", unsaved) + "\n", CREATE, APPEND, SYNC);
-                try (FileChannel folder =
-                        FileChannel.open(requireNonNull(file.toAbsolutePath().getParent()))) {
-                    folder.force(true);
-                }
+                DurableFiles.syncParent(file);
                 onDisk = readFile();
             }
         } catch (IOException e) {
@@ -119,7 +116,7 @@ public final class Revocations {
     }
 
     private Set<String> readFile() throws IOException {
-        return Files.exists(file)
+        return FileStatus.exists(file)
                 ? accept(new String(Files.readAllBytes(file), UTF_8).lines().toList())
                 : Set.of();
     }

@@ -1,5 +1,7 @@
 package org.trixel.catalog.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +13,8 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.catalog.store.DurableFile;
+import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 
 /**
  * A one-use bootstrap token: a node may create a new catalog only while this file exists. Without it, nodes whose disks
@@ -29,7 +32,7 @@ public record BootstrapPermit(Path file) {
     }
 
     public void issue() throws IOException {
-        Files.writeString(file, Instant.now().plus(LIFETIME).truncatedTo(ChronoUnit.SECONDS) + "\n");
+        DurableFiles.write(file, (Instant.now().plus(LIFETIME).truncatedTo(ChronoUnit.SECONDS) + "\n").getBytes(UTF_8));
     }
 
     boolean isValid() throws IOException {
@@ -46,8 +49,8 @@ public record BootstrapPermit(Path file) {
      */
     void revoke() {
         try {
-            if (Files.exists(file) && Files.deleteIfExists(file)) {
-                DurableFile.syncParent(file);
+            if (FileStatus.exists(file) && Files.deleteIfExists(file)) {
+                DurableFiles.syncParent(file);
             }
         } catch (IOException e) {
             LOG.warn(

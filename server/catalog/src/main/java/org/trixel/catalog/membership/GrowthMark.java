@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 
 /**
  * A file beside the bootstrap node's configuration, which says that the federation has members whom that may not list. It
@@ -24,8 +26,8 @@ final class GrowthMark {
         file = permit.file().resolveSibling(MoreFiles.getNameWithoutExtension(permit.file()) + ".has-grown");
     }
 
-    boolean exists() {
-        return Files.exists(file);
+    boolean exists() throws IOException {
+        return FileStatus.exists(file);
     }
 
     void set(boolean hasGrown) {
@@ -35,7 +37,7 @@ final class GrowthMark {
         written = Optional.of(hasGrown);
         try {
             if (hasGrown) {
-                Files.writeString(file, "");
+                DurableFiles.write(file, new byte[0]);
             } else {
                 Files.deleteIfExists(file);
             }

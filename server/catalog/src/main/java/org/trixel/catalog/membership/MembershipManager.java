@@ -193,7 +193,7 @@ public final class MembershipManager implements AutoCloseable {
      * A seat counts from the moment that it is in a leader's log, but a replica hears of it only once it is committed,
      * which may take this very seat's vote. So a node that has ever begun a log runs Ratis while the catalog is down.
      */
-    private boolean mayHaveUnknownSeat() {
+    private boolean mayHaveUnknownSeat() throws IOException {
         return !writer.knowsLeader() && supervisor.hasLog() && !catalogWorks();
     }
 

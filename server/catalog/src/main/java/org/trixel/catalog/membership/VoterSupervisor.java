@@ -31,6 +31,7 @@ import org.trixel.catalog.v1.VoterState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.file.FileStatus;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
@@ -48,6 +49,9 @@ final class VoterSupervisor implements AutoCloseable {
 
     /** Ratis sets aside a megabyte for its log at each start. */
     private static final long FREE_BYTES_TO_START = 2 << 20;
+
+    /** One error says nothing of what a disk holds. */
+    private static final int MAX_TRIES_TO_START = 3;
 
     private static final long FREE_BYTES_TO_GO_ON = 256 << 10;
 
@@ -68,6 +72,7 @@ final class VoterSupervisor implements AutoCloseable {
     private final DiskTrust trust;
     private final IdleTimeout nextReading = new IdleTimeout(TIME_BETWEEN_READINGS);
     private int triesToBind;
+    private int triesToStart;
     private boolean unfit;
     /** What peers have held against this disk stays, though they may no longer answer. */
     private boolean peersKnowLaterStart;
@@ -124,7 +129,7 @@ final class VoterSupervisor implements AutoCloseable {
     }
 
     /** Starts Ratis if these answers allow it. */
-    Verdict start(Map<Member, Description> answers) throws InterruptedException {
+    Verdict start(Map<Member, Description> answers) throws InterruptedException, IOException {
         Map<Member, Description> ours = ours(answers);
         Collection<Description> peerAnswers = ours.values();
         peersKnowLaterStart |= peerAnswers.stream().anyMatch(Description::getAskerIsRolledBack);
@@ -177,6 +182,7 @@ final class VoterSupervisor implements AutoCloseable {
             trust.stopWaiting();
             acknowledged = -1;
             seatIsUnused = false;
+            triesToStart = 0;
             hasReportedFullDisk = false;
             return Verdict.SOUND;
         } catch (IOException e) {
@@ -188,6 +194,11 @@ final class VoterSupervisor implements AutoCloseable {
                 return Verdict.UNDECIDED;
             }
             String reason = String.valueOf(Throwables.getRootCause(e).getMessage());
+            if (++triesToStart < MAX_TRIES_TO_START) {
+                LOG.warn("{} could not start Ratis, and will try again: {}", node.self(), reason);
+                return Verdict.UNDECIDED;
+            }
+            triesToStart = 0;
             if (seatIsUnused) {
                 throw new TrixelException(
                                 ErrorCode.IO_FAILURE,
@@ -208,8 +219,8 @@ final class VoterSupervisor implements AutoCloseable {
     }
 
     /** Whether Ratis has ever run for the present seat. */
-    boolean hasLog() {
-        return folder.resolve(node.identity().seat().disk()).toFile().exists();
+    boolean hasLog() throws IOException {
+        return FileStatus.exists(folder.resolve(node.identity().seat().disk()));
     }
 
     /** Logs why this node does not vote, once until Ratis next starts. */
@@ -248,7 +259,7 @@ final class VoterSupervisor implements AutoCloseable {
         running.ifPresent(RaftVoter::close);
     }
 
-    private boolean reachCheckpoint(Bootstrap bootstrap, Path seatFolder) {
+    private boolean reachCheckpoint(Bootstrap bootstrap, Path seatFolder) throws IOException {
         if (!EarlierLog.forbidsReplay(bootstrap, node.replica().head())
                 && LogReplay.reachCheckpoint(bootstrap, seatFolder, node.replica())) {
             return true;

@@ -3,7 +3,6 @@ package org.trixel.catalog.migration;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +21,7 @@ import org.trixel.catalog.v1.IdentityRecord;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.file.FileStatus;
 
 /**
  * Converts a node's data folder from catalog format 2 or 5 to 6. The state takes its new format in one atomic write, and
@@ -39,14 +39,14 @@ public final class FolderMigration {
         DurableFile identityFile = new DurableFile(state.resolveSibling("identity"));
         Optional<IdentityRecord> identity = identityFile.read(IdentityRecord.parser());
         // Format 6 was the first to name the node.
-        if (!identity.map(record -> record.getNode().isEmpty()).orElseGet(() -> Files.exists(state))) {
+        if (identity.isPresent() ? !identity.get().getNode().isEmpty() : !FileStatus.exists(state)) {
             return;
         }
         try (KeyValueStore store = new RocksStore(state)) {
             migrate(store);
             // Chunks of results are computed again, since releases cut a result in different ways.
             Path chunks = dataFolder.resolve("results");
-            if (Files.exists(chunks)) {
+            if (FileStatus.exists(chunks)) {
                 MoreFiles.deleteRecursively(chunks, RecursiveDeleteOption.ALLOW_INSECURE);
             }
             identity.ifPresent(record ->

@@ -2,77 +2,93 @@ package org.trixel.catalog.raft;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.storage.RaftStorage;
+import org.trixel.catalog.raft.LogSegmentFile.Extent;
 
 /**
- * Crash recovery checks on a voter's Raft log, which read the segment files before Ratis opens them. A torn write at
- * the very end is tolerated. Any other corruption, or a log that ends before an entry that this voter acknowledged,
- * fails the start, so that the disk does not vote.
+ * Crash recovery of a voter's Raft log, before Ratis opens it. A torn write at the very end is cut off. Any other
+ * corruption, or a log that ends before an entry that this voter acknowledged, fails the start, so that the disk does not
+ * vote. Ratis is handed only whole, closed segments, which leaves it nothing to repair.
  */
 final class LogFiles {
+    /** The log was read, and is not what was written. Any other IOException says nothing of what the disk holds. */
+    static final class Damage extends IOException {
+        Damage(String message) {
+            super(message);
+        }
+    }
+
     private LogFiles() {}
 
     /**
-     * @param acknowledged the index up to which this seat is remembered to hold the log
-     * @throws IOException if the log is corrupt, or has lost entries that were acknowledged
+     * Changes nothing unless all the log could be read, and is sound.
+     *
+     * @param acknowledged the index up to which this seat is known to have held the log
+     * @throws Damage if the log is corrupt, or has lost entries that were acknowledged
      */
-    static void prepare(RaftStorage storage, long checkpoint, long acknowledged) throws IOException {
-        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
-        LongSummaryStatistics indices = read(segments, checkpoint, _ -> {});
-        long last = Math.max(-1, indices.getMax());
+    static void prepare(Path folder, long checkpoint, long acknowledged) throws IOException {
+        List<Extent> all = read(LogSegmentFile.in(folder), checkpoint, _ -> {});
+        List<Extent> kept = lastUnbrokenRun(all);
+        long last = kept.isEmpty() ? -1 : kept.getLast().next() - 1;
         // Ratis would start, and give up when it came to apply the first entry.
-        if (indices.getCount() > 0 && indices.getMin() > checkpoint + 1) {
-            throw new IOException("Its log begins at entry %d, and its checkpoint is lost".formatted(indices.getMin()));
+        if (!kept.isEmpty() && kept.getFirst().file().first() > checkpoint + 1) {
+            throw new Damage("Its log begins at entry %d, and its checkpoint is lost"
+                    .formatted(kept.getFirst().file().first()));
         }
         if (Math.max(last, checkpoint) < acknowledged) {
-            throw new IOException(
+            throw new Damage(
                     "Its log ends at entry %d, but it has acknowledged entry %d".formatted(last, acknowledged));
         }
-        // A crash just after copying the state leaves this gap. Ratis would start, and then fail at every append.
-        if (last < checkpoint) {
-            for (LogSegmentPath segment : segments) {
-                Files.delete(segment.getPath());
+
+        for (Extent segment : all) {
+            // A crash just after copying the state leaves a log that ends before it. Ratis would fail at every append.
+            if (last >= checkpoint && kept.contains(segment)) {
+                segment.file().seal(segment);
+            } else {
+                Files.delete(segment.file().path());
             }
         }
     }
 
-    /** The index of a segment's first entry, by the file's name. */
-    static long firstIndexOf(LogSegmentPath segment) {
-        return Long.parseLong(segment.getPath().getFileName().toString().replaceFirst("\\D+(\\d+).*", "$1"));
+    /** Ratis ignores a failure to delete a purged segment, so later purges leave a gap after that one. */
+    private static List<Extent> lastUnbrokenRun(List<Extent> segments) throws Damage {
+        List<Extent> run = new ArrayList<>();
+        for (Extent segment : segments.stream().filter(each -> !each.isEmpty()).toList()) {
+            long gap =
+                    run.isEmpty() ? 0 : segment.file().first() - run.getLast().next();
+            if (gap < 0) {
+                throw new Damage(segment.file().path() + " overlaps the segment before it");
+            }
+            if (gap > 0) {
+                run.clear();
+            }
+            run.add(segment);
+        }
+        return run;
     }
 
     /**
-     * Visits the entries of some segments. Only the last segment can end in a write that a crash tore, and only past
-     * the checkpoint. Any other corruption is thrown: it hides the entries after it, which a leader may have counted
-     * although no peer remembers that.
+     * Visits the entries of some segments. Only an open segment at the end can have a write that a crash tore, and only past
+     * the checkpoint.
      *
-     * @return statistics of the entries' indices
+     * @throws Damage at any other corruption: it hides the entries after it, which a leader may have counted although no
+     *     peer remembers that
      */
-    static LongSummaryStatistics read(List<LogSegmentPath> segments, long checkpoint, Consumer<LogEntryProto> visitor)
+    static List<Extent> read(List<LogSegmentFile> segments, long checkpoint, Consumer<LogEntryProto> visitor)
             throws IOException {
-        LongSummaryStatistics indices = new LongSummaryStatistics();
-        for (LogSegmentPath segment : segments) {
-            try {
-                LogSegment.readSegmentFile(
-                        segment.getPath().toFile(),
-                        segment.getStartEnd(),
-                        RaftSettings.MAX_ENTRY,
-                        CorruptionPolicy.EXCEPTION,
-                        null,
-                        visitor.andThen(entry -> indices.accept(entry.getIndex())));
-            } catch (IOException corruption) {
-                if (!segment.equals(segments.getLast()) || Math.max(-1, indices.getMax()) < checkpoint) {
-                    throw corruption;
-                }
+        List<Extent> extents = new ArrayList<>();
+        for (LogSegmentFile segment : segments) {
+            Extent extent = segment.read(visitor);
+            boolean mayBeTorn = segment.isOpen() && segment.equals(segments.getLast()) && extent.next() > checkpoint;
+            if (extent.hasDebris() && !mayBeTorn) {
+                throw new Damage("%s is corrupt at entry %d".formatted(segment.path(), extent.next()));
             }
+            extents.add(extent);
         }
-        return indices;
+        return extents;
     }
 }

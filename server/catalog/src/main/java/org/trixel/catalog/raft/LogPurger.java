@@ -1,10 +1,8 @@
 package org.trixel.catalog.raft;
 
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Path;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.storage.RaftStorage;
 
 /**
  * Raft log compaction, by number of entries and by bytes. {@link RatisStateMachine} calls it as it applies entries,
@@ -16,7 +14,7 @@ final class LogPurger {
     private static final int MAX_ENTRIES_REPLAYED = 500;
 
     private final LogRetention retention;
-    private final RaftStorage storage;
+    private final Path folder;
     private long entriesSinceCheckpoint;
     private long entriesSincePurge;
     private long bytesSincePurge;
@@ -24,9 +22,9 @@ final class LogPurger {
     /** A voter that is restarted often would otherwise never count far enough. */
     private boolean isJustStarted = true;
 
-    LogPurger(LogRetention retention, RaftStorage storage) {
+    LogPurger(LogRetention retention, Path folder) {
         this.retention = retention;
-        this.storage = storage;
+        this.folder = folder;
     }
 
     void countEntry(long bytes) {
@@ -60,13 +58,12 @@ final class LogPurger {
     }
 
     private long lastSurplusByBytes() throws IOException {
-        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
         long bytes = 0;
-        for (LogSegmentPath segment : segments.reversed()) {
+        for (LogSegmentFile segment : LogSegmentFile.in(folder).reversed()) {
             // Of a file that Ratis has just renamed or deleted this is 0, which only keeps more.
-            bytes += segment.getPath().toFile().length();
+            bytes += segment.path().toFile().length();
             if (bytes >= retention.bytes()) {
-                return LogFiles.firstIndexOf(segment) - 1;
+                return segment.first() - 1;
             }
         }
         return RaftLog.INVALID_LOG_INDEX;

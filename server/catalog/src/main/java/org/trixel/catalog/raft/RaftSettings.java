@@ -1,15 +1,16 @@
 package org.trixel.catalog.raft;
 
 import com.google.common.net.HostAndPort;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.security.TlsConf;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -29,6 +30,7 @@ import org.trixel.catalog.raft.workarounds.HandshakeLimit;
 import org.trixel.catalog.raft.workarounds.PreVoteCache;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.ShortErrors;
+import org.trixel.catalog.raft.workarounds.StorageGuard;
 import org.trixel.catalog.raft.workarounds.VotesAcrossChanges;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.model.federation.Federation;
@@ -101,9 +103,8 @@ public record RaftSettings(
         return parameters;
     }
 
-    RaftProperties properties(Path folder) {
-        RaftProperties properties = new RaftProperties();
-        RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+    RaftProperties properties(Path folder, RaftGroupId group) throws IOException {
+        RaftProperties properties = StorageGuard.propertiesFor(folder, group);
         setNetwork(properties);
         setTimeouts(properties);
         setLog(properties);
@@ -150,8 +151,8 @@ public record RaftSettings(
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + Long.BYTES));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(retention.segmentBytes()));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(retention.segmentBytes(), 1 << 20)));
-        // By default a write torn by a crash aborts every later start. LogFiles sees to it that no more is cut off.
-        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+        // Otherwise Ratis deletes whatever it fails to read. LogFiles has cut off a write that a crash tore.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
         // By default each append is chained to the one before, so one failure fails all later ones.
         // SerialRpcInterceptor keeps them in order instead. The chain would let appends overlap; that gain was not
         // measured. Turn it on only with a Ratis that then passes RacingAppendsTest (journal/decisions/catalog.md).

@@ -135,7 +135,7 @@ public final class RaftVoter implements AutoCloseable {
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(group, initialMembers))
-                .setProperties(settings.properties(folder))
+                .setProperties(settings.properties(folder, group))
                 .setParameters(settings.parameters(seat, stateMachine))
                 .setStateMachine(stateMachine)
                 .setOption(RaftStorage.StartupOption.RECOVER)

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,7 @@ import org.trixel.catalog.raft.workarounds.CacheEviction;
 import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.LogFolderSync;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
+import org.trixel.catalog.raft.workarounds.StorageGuard;
 import org.trixel.catalog.raft.workarounds.TruncationWatch;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.store.StoreFailure;
@@ -125,7 +127,14 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
-        LogFiles.prepare(storage, checkpoint.index(), start.acknowledged());
+        RaftServer.Division division = server.getDivision(group);
+        StorageGuard.checkLoaded(division, storage, start.state().getTerm());
+        Path folder = storage.getStorageDir().getCurrentDir().toPath();
+        // The disk was trusted for what an earlier reading found.
+        LogFiles.prepare(
+                folder,
+                checkpoint.index(),
+                Math.max(start.acknowledged(), start.state().getLastIndex()));
         // A recovered catalog's log begins at a checkpoint. Its next entries must not have lower terms.
         // And Ratis does not try again to write a term, though it goes on to acknowledge entries of it.
         long term = Math.max(
@@ -134,7 +143,6 @@ final class RatisStateMachine extends BaseStateMachine {
         if (storage.getMetadataFile().getMetadata().getTerm() < term) {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
         }
-        RaftServer.Division division = server.getDivision(group);
         promises.watch(division, new LogFolderSync(storage));
         floor.raiseTerm(storage, server.getId());
         if (floor.isReachedBy(start.state())) {
@@ -142,7 +150,7 @@ final class RatisStateMachine extends BaseStateMachine {
         } else {
             VoteFloor.pauseElections(division, true);
         }
-        purger = new LogPurger(retention, storage);
+        purger = new LogPurger(retention, folder);
         reinitialize();
     }
 

@@ -1,22 +1,21 @@
 package org.trixel.catalog.raft;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.LogEnd;
+import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 
 /**
  * What a recovery needs of the Raft logs on a node's disk, those of its earlier seats included. A log may reach beyond the
@@ -86,19 +85,19 @@ public record SurvivingLogs(Path folder, CatalogReplica replica) {
     /** Makes a seat's log begin after a founding entry, which the replica has applied. A repeat changes nothing. */
     public void beginAfter(Entry founding, VoterSeat seat) throws IOException {
         replica.sync();
-        new RaftCheckpoint(Files.createDirectories(folder.resolve(seat.disk())))
+        new RaftCheckpoint(DurableFiles.createFolder(folder.resolve(seat.disk())))
                 .advanceTo(TermIndex.valueOf(founding.getTerm(), founding.getIndex()));
     }
 
-    /** Visits at least the entries that the replica lacks, as far as they can be read. */
+    /** Visits at least the entries that the replica lacks, as far as they are sound. */
     private void readTail(Path log, Consumer<LogEntryProto> visitor) throws IOException {
-        List<LogSegmentPath> segments = LogReplay.segmentsIn(log);
-        while (segments.size() > 1 && LogFiles.firstIndexOf(segments.get(1)) <= replica.index() + 1) {
+        List<LogSegmentFile> segments = LogSegmentFile.in(log);
+        while (segments.size() > 1 && segments.get(1).first() <= replica.index() + 1) {
             segments = segments.subList(1, segments.size());
         }
         try {
             LogFiles.read(segments, -1, visitor);
-        } catch (IOException _) {
+        } catch (LogFiles.Damage _) {
             // What comes before the damage is sound. The rest is lost, as if with its disk.
         }
     }
@@ -110,12 +109,16 @@ public record SurvivingLogs(Path folder, CatalogReplica replica) {
                 logs.add(group.resolve("current"));
             }
         }
-        return logs.stream().filter(Files::isDirectory).toList();
+        return logs;
     }
 
     private static List<Path> foldersIn(Path parent) throws IOException {
-        try (Stream<Path> files = Files.isDirectory(parent) ? Files.list(parent) : Stream.empty()) {
-            return files.filter(Files::isDirectory).toList();
+        List<Path> folders = new ArrayList<>();
+        for (Path path : FileStatus.list(parent)) {
+            if (FileStatus.isFolder(path)) {
+                folders.add(path);
+            }
         }
+        return folders;
     }
 }

@@ -1,9 +1,6 @@
 package org.trixel.catalog.raft;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.Reader;
@@ -20,6 +17,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.DiskMarkRecord;
 import org.trixel.catalog.v1.VoterState;
+import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 
 /** Reads and compares {@link VoterState}s: what Raft needs a voter to remember. */
 public final class VoterStates {
@@ -61,9 +60,7 @@ public final class VoterStates {
                 EMPTY.toBuilder().addAllSeats(settledSeats.isEmpty() ? bootstrap.getSeatsList() : settledSeats);
         RaftCheckpoint checkpoint = new RaftCheckpoint(seatFolder);
         Path folder = filesOf(bootstrap, seatFolder);
-        if (Files.exists(folder)) {
-            LogFiles.read(LogReplay.segmentsIn(folder), checkpoint.index(), entry -> add(entry, state));
-        }
+        LogFiles.read(LogSegmentFile.in(folder), checkpoint.index(), entry -> add(entry, state));
         checkpoint.place().ifPresent(place -> extend(state, place));
         return state;
     }
@@ -76,7 +73,7 @@ public final class VoterStates {
     public static void restoreEmptiedVote(Bootstrap bootstrap, Path seatFolder, Optional<DiskMarkRecord> mark)
             throws IOException {
         Path file = filesOf(bootstrap, seatFolder).resolve(VOTE_FILE);
-        if (!Files.exists(file) || Files.size(file) > 0) {
+        if (!FileStatus.isEmptyFile(file)) {
             return;
         }
         long logTerm = readLog(bootstrap, seatFolder, List.of()).getLastTerm();
@@ -88,9 +85,7 @@ public final class VoterStates {
         vote.setProperty("votedFor", last.getVotedFor());
         StringWriter text = new StringWriter();
         vote.store(text, null);
-        Path next = seatFolder.resolve(VOTE_FILE + ".next");
-        Files.writeString(next, text.toString(), CREATE, TRUNCATE_EXISTING, SYNC);
-        Files.move(next, file, ATOMIC_MOVE);
+        DurableFiles.write(file, text.toString().getBytes(UTF_8));
     }
 
     /**
@@ -100,7 +95,7 @@ public final class VoterStates {
     static void removeEmptiedSeats(Bootstrap bootstrap, Path seatFolder) throws IOException {
         for (String ending : List.of(".conf", ".bootstrap")) {
             Path file = filesOf(bootstrap, seatFolder).resolve(VOTE_FILE + ending);
-            if (Files.exists(file) && Files.size(file) == 0) {
+            if (FileStatus.isEmptyFile(file)) {
                 Files.delete(file);
             }
         }
@@ -132,7 +127,7 @@ public final class VoterStates {
     }
 
     private static void readVote(Path file, VoterState.Builder state) throws IOException {
-        if (!Files.exists(file)) {
+        if (!FileStatus.exists(file)) {
             return;
         }
         Properties vote = new Properties();

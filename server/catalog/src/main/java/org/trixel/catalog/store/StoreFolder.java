@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 
 /**
  * The folders of a {@link RocksStore}: the database's own, and a sibling for transfers to and from peers. It replaces
@@ -16,11 +18,11 @@ import java.util.UUID;
 record StoreFolder(Path path) {
     /** Undoes a replacement that a crash interrupted, and clears away all transfers. */
     void prepare() throws IOException {
-        if (Files.exists(replaced()) && !Files.exists(path)) {
+        if (FileStatus.exists(replaced()) && !FileStatus.exists(path)) {
             Files.move(replaced(), path, ATOMIC_MOVE);
         }
         delete(transfers());
-        Files.createDirectories(path);
+        DurableFiles.createFolder(path);
     }
 
     /** A name for a new folder on the same disk. */
@@ -38,12 +40,12 @@ record StoreFolder(Path path) {
             Files.move(replaced(), path, ATOMIC_MOVE);
             throw e;
         }
-        DurableFile.syncParent(path);
+        DurableFiles.syncParent(path);
         delete(replaced());
     }
 
     static void delete(Path folder) throws IOException {
-        if (Files.exists(folder)) {
+        if (FileStatus.exists(folder)) {
             MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.trixel.model.file.DurableFiles;
 
 /**
  * A temporary folder with the files of a whole RocksDB database, on their way to or from a peer in a state transfer. It
@@ -52,7 +53,7 @@ record StoreTransfer(Path folder) implements AutoCloseable {
                 written.force(true);
             }
         }
-        DurableFile.syncFolder(folder);
+        DurableFiles.sync(folder);
         try (Options options = new Options().setMergeOperatorName(WriteCount.OPERATOR);
                 RocksDB database = RocksDB.openReadOnly(options, folder.toString())) {
             database.verifyChecksum();

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.jspecify.annotations.Nullable;
-import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.store.StoreFailure;
+import org.trixel.model.file.DurableFiles;
 
 /**
  * Syncs the folder of a voter's log. Ratis syncs what is in its files, but not their names, so a loss of power could undo
@@ -26,10 +26,13 @@ public final class LogFolderSync {
     private Set<Path> syncedFiles = Set.of();
 
     /** Makes the folder itself durable. */
-    public LogFolderSync(RaftStorage storage) {
+    public LogFolderSync(RaftStorage storage) throws IOException {
         this.storage = storage;
         this.folder = storage.getStorageDir().getCurrentDir().toPath().toAbsolutePath();
-        Stream.iterate(folder, Path::getParent).limit(NESTED_FOLDERS).forEach(DurableFile::syncParent);
+        for (Path nested :
+                Stream.iterate(folder, Path::getParent).limit(NESTED_FOLDERS).toList()) {
+            DurableFiles.syncParent(nested);
+        }
     }
 
     /** To be called, by any thread, before another voter can rely on this one's term or vote. */
@@ -37,7 +40,7 @@ public final class LogFolderSync {
         try {
             RaftStorageMetadata vote = storage.getMetadataFile().getMetadata();
             if (!vote.equals(syncedVote)) {
-                DurableFile.syncFolder(folder);
+                DurableFiles.sync(folder);
                 syncedVote = vote;
             }
         } catch (IOException e) {
@@ -53,7 +56,7 @@ public final class LogFolderSync {
     void syncSegments(boolean wasTruncated) throws IOException {
         Set<Path> files = Set.copyOf(MoreFiles.listFiles(folder));
         if (wasTruncated || !files.equals(syncedFiles)) {
-            DurableFile.syncFolder(folder);
+            DurableFiles.sync(folder);
             syncedFiles = files;
         }
     }

@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.ratis.statemachine.StateMachine;
-import org.trixel.catalog.store.StoreFailure;
 
 /**
  * Tracks whether the Raft log has been truncated since it was last synced. Until that sync, Ratis takes a new entry for
@@ -50,7 +49,7 @@ public final class TruncationWatch implements StateMachine.DataApi {
         firstRemoved = NONE;
         try {
             folder.get().syncSegments(wasTruncated);
-        } catch (IOException | StoreFailure e) {
+        } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
         return CompletableFuture.completedFuture(null);

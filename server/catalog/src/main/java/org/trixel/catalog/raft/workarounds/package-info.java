@@ -105,9 +105,10 @@
  *   <li>{@code raft.VoteFloor} pauses elections by reflection on {@code RoleInfo}, and raises the term before Ratis loads
  *       it. {@code raft.VoterStates} reads the file of the term and the vote ({@code RestoredDisksTest}).
  *   <li>{@code raft.VoterStates} also mends the small files that Ratis empties on a full disk ({@code DamagedFilesTest}).
- *   <li>{@code raft.LogFiles} reads the segment files with Ratis's internal classes, and {@code raft.LogReplay} knows
- *       their folder. They tell a torn write from corruption, and remove a log that ends before its checkpoint
- *       ({@code DamagedLogTest}, {@code LoneNodeTest}).
+ *   <li>{@code raft.LogSegmentFile} knows the format of the segment files. {@code raft.LogFiles} tells a torn write from
+ *       corruption, closes the open segment, and removes a log that ends before its checkpoint ({@code LogFilesTest},
+ *       {@code DamagedLogTest}, {@code LoneNodeTest}).
+ *   <li>{@link StorageGuard} keeps Ratis from taking an error for a missing file ({@code test_failed_calls.py}).
  *   <li>{@code raft.RaftSettings} turns off the chaining of appends, by which one failure fails all later ones
  *       ({@code RacingAppendsTest.oneFailedAppendDoesNotFailTheNext}), and the shutdown after a pause of a minute.
  *   <li>{@code membership.PendingReconfiguration} times out a configuration change that Ratis would wait for without
