@@ -6,16 +6,19 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.state.commands.LeaseCommands;
-import org.trixel.catalog.state.commands.ReceiptCheck;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.RefusalTable;
+import org.trixel.catalog.state.tables.TimeIndex;
+import org.trixel.catalog.state.tables.VersionGaps;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
@@ -26,7 +29,6 @@ import org.trixel.catalog.view.IngestState;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
 
@@ -101,19 +103,6 @@ public final class BulkIngestRegistry {
                         .orElse(0L);
     }
 
-    /** Whether these receipts meet the copy rule for a batch. */
-    public boolean hasItsCopies(BatchRecord batch, List<Receipt> receipts) {
-        try {
-            ReceiptCheck.ahead(store, view).check(TileSetWire.decode(batch.getFootprint()), receipts);
-            return true;
-        } catch (TrixelException e) {
-            if (e.code() != ErrorCode.STALE_INGEST) {
-                throw e;
-            }
-            return false;
-        }
-    }
-
     /** Refuses as a commit does, but for conflicts. A repeat does nothing. */
     public void stage(UUID ingest, UUID part, IngestManifest page, int pagesOfPart, Duration timeout) {
         Command.StagePage.Builder stage = Command.StagePage.newBuilder()
@@ -174,6 +163,18 @@ public final class BulkIngestRegistry {
     public void advance(UUID ingest, Duration timeout) {
         Command.AdvancePages.Builder advance = Command.AdvancePages.newBuilder().setIngest(ingest.toString());
         log.write(Command.newBuilder().setAdvancePages(advance).build(), timeout);
+    }
+
+    /** The serials of the batches that a version has added to a dataset: one for each page, if it had pages. */
+    public Set<Long> serialsOf(DatasetId dataset, long version) {
+        Set<Long> serials = new TreeSet<>();
+        // The rows bear the version that was reserved, which a recovery may have passed over.
+        TimeIndex.searchVersions(
+                store,
+                dataset,
+                added -> added <= version && VersionGaps.atOrAfter(view.head(), added) == version,
+                (serial, _) -> serials.add(serial));
+        return serials;
     }
 
     /** Empty unless the ingest has pages. */

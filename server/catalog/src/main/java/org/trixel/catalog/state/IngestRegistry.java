@@ -193,6 +193,16 @@ public final class IngestRegistry {
         write(Command.newBuilder().setHandoff(handoff), timeout);
     }
 
+    /** Lists a node's copies of some of a batch's tiles as hinted, ahead of their arrival. */
+    public void standIn(Member node, long serial, int batch, TileSetProto tiles, Duration timeout) {
+        Command.StandIn.Builder standIn = Command.StandIn.newBuilder()
+                .setNode(node.name())
+                .setSerial(serial)
+                .setNumber(batch)
+                .setTiles(tiles);
+        write(Command.newBuilder().setStandIn(standIn), timeout);
+    }
+
     private void write(Command.Builder command, Duration timeout) {
         log.write(command.build(), timeout);
     }

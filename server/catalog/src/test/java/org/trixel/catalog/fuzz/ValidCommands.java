@@ -37,6 +37,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.model.user.UserNames;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.RightsChange;
@@ -134,6 +135,13 @@ final class ValidCommands {
                                     .setLease(0))
                     .put("lagging", (_, command) -> command.getLaggingBuilder().addSeats("a1_disk"))
                     .put("hand back", ValidCommands::handoff)
+                    .put(
+                            "stand in",
+                            (it, command) -> command.getStandInBuilder()
+                                    .setNode(it.handoffNode().name())
+                                    .setSerial(
+                                            it.ingest().map(StoredBatch::serial).orElse(0L))
+                                    .setTiles(TileSetWire.encode(TILES)))
                     .put("compact", ValidCommands::compact)
                     .put("begin", ValidCommands::begin)
                     .put(

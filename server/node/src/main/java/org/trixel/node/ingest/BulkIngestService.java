@@ -24,7 +24,6 @@ import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.PeerNetwork;
-import org.trixel.node.rpc.Witnesses;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.Lanes;
@@ -45,7 +44,7 @@ final class BulkIngestService {
     private final PeerNetwork network;
     private final Catalog catalog;
     private final DatasetLookup datasets;
-    private final Witnesses witnesses;
+
     private final int lanesPerNode;
     private final Duration renewalPeriod;
     private final AtomicInteger listings = new AtomicInteger();
@@ -55,7 +54,7 @@ final class BulkIngestService {
         this.network = network;
         this.catalog = catalog;
         this.datasets = datasets;
-        this.witnesses = new Witnesses(network, catalog.view());
+
         this.lanesPerNode = lanesPerNode;
         this.renewalPeriod = renewalPeriod;
     }
@@ -199,8 +198,7 @@ final class BulkIngestService {
             throw ofAnotherDataset(request);
         }
         return catalog.ingests().outcomeOf(ingest).map(outcome -> {
-            catalog.awaitVersion(outcome.getVersion(), timeout);
-            witnesses.awaitSafe(timeout);
+            new Acknowledgements(network, catalog).awaitVersion(datasetId(request), outcome.getVersion(), timeout);
             return PartsReply.newBuilder()
                     .setCommitted(IngestReply.Committed.newBuilder()
                             .setVersion(outcome.getVersion())

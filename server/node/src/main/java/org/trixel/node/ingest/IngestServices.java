@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.node.auth.Permissions;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.rpc.PeerNetwork;
@@ -32,6 +33,7 @@ import org.trixel.protocol.v1.SaveProto;
 public final class IngestServices {
     private final Catalog catalog;
     private final Witnesses witnesses;
+    private final Acknowledgements acknowledgements;
     private final SiteRelay relay;
     private final StreamingIngestService streaming;
     private final BulkIngestService bulk;
@@ -46,6 +48,7 @@ public final class IngestServices {
             Duration leaseRenewalPeriod) {
         this.catalog = catalog;
         witnesses = new Witnesses(network, catalog.view());
+        acknowledgements = new Acknowledgements(network, catalog);
         relay = new SiteRelay(
                 network, catalog, data.pieces(), Runtime.getRuntime().maxMemory() / 8);
         ParcelReplicator replicator = new ParcelReplicator(network, catalog.view(), data.datasets(), data.pieceTasks());
@@ -58,7 +61,7 @@ public final class IngestServices {
                 verifier,
                 replicator,
                 committer,
-                witnesses,
+                acknowledgements,
                 cpu,
                 memory,
                 scratch,
@@ -97,6 +100,11 @@ public final class IngestServices {
     public long save(
             Dataset dataset, CellSource result, SaveProto save, long seenVersion, String user, Duration timeout) {
         return streaming.save(dataset, result, save, seenVersion, user, timeout);
+    }
+
+    /** Returns once a version of a dataset may be acknowledged. See {@link Acknowledgements}. */
+    public void awaitSafe(DatasetId dataset, long version, Duration timeout) {
+        acknowledgements.awaitVersion(dataset, version, timeout);
     }
 
     private Committed delete(DeleteRequest request) {

@@ -25,7 +25,6 @@ import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.DuplexStream;
-import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
 import org.trixel.piece.codec.PieceFormat;
@@ -33,6 +32,7 @@ import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
@@ -65,7 +65,7 @@ final class StreamingIngestService {
     private final BatchVerifier verifier;
     private final ParcelReplicator replicator;
     private final IngestCommitter committer;
-    private final Witnesses witnesses;
+    private final Acknowledgements acknowledgements;
     private final CpuScheduler cpu;
     private final IngestMemory memory;
     private final ScratchSpace scratch;
@@ -78,7 +78,7 @@ final class StreamingIngestService {
             BatchVerifier verifier,
             ParcelReplicator replicator,
             IngestCommitter committer,
-            Witnesses witnesses,
+            Acknowledgements acknowledgements,
             CpuScheduler cpu,
             IngestMemory memory,
             ScratchSpace scratch,
@@ -90,7 +90,7 @@ final class StreamingIngestService {
         this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
-        this.witnesses = witnesses;
+        this.acknowledgements = acknowledgements;
         this.cpu = cpu;
         this.memory = memory;
         this.scratch = scratch;
@@ -120,7 +120,6 @@ final class StreamingIngestService {
             return;
         }
         Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(caller, start, call, calls));
-        witnesses.awaitSafe(calls.maxWait());
         call.reply(IngestReply.newBuilder()
                 .setCommitted(IngestReply.Committed.newBuilder()
                         .setVersion(outcome.getVersion())
@@ -167,7 +166,9 @@ final class StreamingIngestService {
                             + " only to fail over.",
                     start.getDataset());
         }
-        return catalog.ingests().outcomeOf(earlier);
+        Optional<Committed> outcome = catalog.ingests().outcomeOf(earlier);
+        outcome.ifPresent(_ -> acknowledgements.awaitIngest(earlier, Optional.empty(), calls.maxWait()));
+        return outcome;
     }
 
     private Committed attempt(
@@ -354,7 +355,10 @@ final class StreamingIngestService {
             }
             calls.stages().ended("client");
             try {
-                return pipeline.commit();
+                Stopwatch sinceCounted = new Stopwatch();
+                Committed outcome = pipeline.commit();
+                acknowledgements.awaitIngest(pipeline.id(), Optional.of(sinceCounted), calls.maxWait());
+                return outcome;
             } catch (TrixelException e) {
                 if (e.code() != ErrorCode.WRITE_CONFLICT) {
                     throw e;

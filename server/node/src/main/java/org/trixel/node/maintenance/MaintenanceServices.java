@@ -28,6 +28,7 @@ import org.trixel.node.maintenance.repair.HaloWidening;
 import org.trixel.node.maintenance.repair.PieceFetcher;
 import org.trixel.node.maintenance.repair.RepairService;
 import org.trixel.node.maintenance.repair.SplitCanceller;
+import org.trixel.node.maintenance.repair.StandInService;
 import org.trixel.node.maintenance.split.AutomaticSplitter;
 import org.trixel.node.maintenance.split.ManualSplit;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
@@ -131,6 +132,8 @@ public final class MaintenanceServices implements AutoCloseable {
                         new ReceiptService(network.self(), catalog::disk, catalog.view(), data.pieces(), removals, cpu)
                                 ::giveReceipts)
                 .limitedAs(RequestClass.MAINTENANCE);
+        routes.unary(
+                PeersGrpc.getStandInMethod(), PEER, new StandInService(network.self(), catalog, pieceFetcher)::standIn);
         routes.stream(
                         ClientsGrpc.getAlterDatasetMethod(),
                         WRITER,

@@ -33,6 +33,7 @@ final class CallLimits {
             entry(PeersGrpc.getReportJobsMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getAvoidCallerMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getGiveReceiptsMethod(), Duration.ofSeconds(30)),
+            entry(PeersGrpc.getStandInMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getEstimateSplitMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getExtractMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getReadExcerptsMethod(), Duration.ofSeconds(30)),

@@ -26,7 +26,6 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.rpc.RequestChecks;
 import org.trixel.node.rpc.RpcRoutes;
-import org.trixel.node.rpc.Witnesses;
 import org.trixel.piece.cut.PieceCutter;
 import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.protocol.DatasetWire;
@@ -91,7 +90,6 @@ public record SaveService(
                         sign -> replies.accept(
                                 ResultFrame.newBuilder().setProgress(sign).build()))) {
                     version = store(caller, request, plan, job, result);
-                    new Witnesses(network, catalog.view()).awaitSafe(wait);
                 }
                 replies.accept(ResultFrame.newBuilder().setSavedVersion(version).build());
             }
@@ -181,19 +179,23 @@ public record SaveService(
         for (int tries = 1; ; tries++) {
             try {
                 Dataset dataset = existing(caller, job).orElseGet(() -> create(caller, plan, job, timeout));
-                return catalog.saves().versionOf(dataset.id(), plan.id()).orElseGet(() -> {
-                    SaveProto save = new SaveDescriber(catalog.view(), plan).describe(dataset);
-                    return caller.acting(
-                            "run --save",
-                            dataset.name(),
-                            () -> ingests.save(
-                                    dataset,
-                                    result,
-                                    save,
-                                    request.getSeenVersion(),
-                                    plan.record().getUser(),
-                                    timeout));
-                });
+                long version = catalog.saves()
+                        .versionOf(dataset.id(), plan.id())
+                        .orElseGet(() -> {
+                            SaveProto save = new SaveDescriber(catalog.view(), plan).describe(dataset);
+                            return caller.acting(
+                                    "run --save",
+                                    dataset.name(),
+                                    () -> ingests.save(
+                                            dataset,
+                                            result,
+                                            save,
+                                            request.getSeenVersion(),
+                                            plan.record().getUser(),
+                                            timeout));
+                        });
+                ingests.awaitSafe(dataset.id(), version, Duration.ofMillis(request.getCatalogTimeoutMillis()));
+                return version;
             } catch (TrixelException e) {
                 // Too many of its copies were lost meanwhile; or another save has just created the dataset.
                 if (tries == MAX_INGESTS

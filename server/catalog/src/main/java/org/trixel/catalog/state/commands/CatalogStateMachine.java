@@ -161,6 +161,7 @@ public final class CatalogStateMachine {
             case RENEW -> LeaseCommands.renew(transition, command.getRenew());
             case ABORT -> LeaseCommands.abort(transition, command.getAbort());
             case HANDOFF -> new HintedCopyCommands(transition).handoff(command.getHandoff());
+            case STAND_IN -> new HintedCopyCommands(transition).standIn(command.getStandIn());
             case BEGIN -> new TileMapCommands(transition).begin(command.getBegin());
             case SWITCH_OVER -> new TileMapCommands(transition).switchOver(command.getSwitchOver());
             case CANCEL -> new TileMapCommands(transition).cancel(command.getCancel());

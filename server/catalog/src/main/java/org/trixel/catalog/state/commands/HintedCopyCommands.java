@@ -16,6 +16,7 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.BatchRecordOrBuilder;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.TileSetWire;
@@ -53,6 +54,22 @@ public record HintedCopyCommands(StateTransition transition) {
                                 TileSetWire.encode(hinted));
             }
         }
+    }
+
+    /** A late repeat only lists copies that the next handoff ends again. */
+    long standIn(Command.StandIn standIn) {
+        Federation federation = transition.map().federation();
+        Member node = federation.member(standIn.getNode());
+        List<Tile> hinted = transition.tiles().decode(standIn.getTiles()).stream()
+                .filter(tile -> !transition.map().holds(node, tile))
+                .toList();
+        if (!hinted.isEmpty() && !federation.hasLeft(node)) {
+            transition
+                    .store()
+                    .get(BatchTable.keyOf(standIn.getSerial(), standIn.getNumber()), BatchRecord.parser())
+                    .ifPresent(batch -> add(batch, Map.of(node.name(), hinted)));
+        }
+        return transition.head().getVersion();
     }
 
     /** Adds to a batch's hinted copies. */

@@ -55,6 +55,7 @@ public final class CommandLimits {
             case CONFIRM,
                     COMMIT_PAGES,
                     HANDOFF,
+                    STAND_IN,
                     BEGIN,
                     SWITCH_OVER,
                     CANCEL,

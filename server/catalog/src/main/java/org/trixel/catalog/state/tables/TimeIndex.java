@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.store.KeyValueStore;
@@ -98,6 +99,11 @@ public final class TimeIndex {
     /** Visits all of a dataset's batches, hidden ones too. */
     public static void searchAll(KeyValueStore store, DatasetId dataset, Visitor visitor) {
         search(store, dataset, TimeRange.ALWAYS, (_, _) -> true, visitor);
+    }
+
+    /** Likewise, those whose version passes a test. */
+    public static void searchVersions(KeyValueStore store, DatasetId dataset, LongPredicate wanted, Visitor visitor) {
+        search(store, dataset, TimeRange.ALWAYS, (version, _) -> wanted.test(version), visitor);
     }
 
     /** By how much a batch's times must be widened to overlap all its pieces' periods. Its manifest may name any. */
