@@ -141,7 +141,7 @@ final class ValidCommands {
                                     .setNode(it.handoffNode().name())
                                     .setSerial(
                                             it.ingest().map(StoredBatch::serial).orElse(0L))
-                                    .setTiles(TileSetWire.encode(TILES)))
+                                    .setTiles(TileSetWire.encode(ValidCommands.TILES)))
                     .put("compact", ValidCommands::compact)
                     .put("begin", ValidCommands::begin)
                     .put(
