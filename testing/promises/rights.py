@@ -71,9 +71,18 @@ class Guest:
     def try_to_read(self, via: list[str]) -> None:
         self.send("result", self.job["job"], "-o", self._output(), via=via, expect="refused P92")
         self.send("export", self.field.name, "-o", self.name, via=via, expect="refused P92")
-        signed = [] if self.way == "user renew" else [None]  # a new token leaves signed addresses good
-        for node in [*signed, *self.recorder.lab.nodes()]:
+        for node in [None, *self.recorder.lab.nodes()]:  # None stands for the signed address
             self.fetch(node, self.token, forbidden="P92")
+
+    def try_to_read_while_cut_off(self, site: list[str]) -> None:
+        roads = [
+            ["result", self.job["job"], "-o", self._output()],
+            ["export", self.field.name, "-o", self.name],
+            ["run", self.text, "-o", self._output()],
+            ["run", self.text, "--save", self.name],
+        ]
+        in_parallel(lambda node: self.fetch(node, self.token, forbidden="P92"), [None, *site])
+        in_parallel(lambda words: self.send(*words, via=site, timeout=8, expect="fails P92"), roads)
 
     def fetch(self, node: str | None, token: str, forbidden: str | None = None) -> None:
         record, _ = web.read_result(self.recorder, self.job, node, ["r"], token=token)
@@ -111,6 +120,12 @@ def revocations(faults: Faults, recorder: Recorder, clients: Clients) -> None:
                 return
             sleep(IN_FORCE)
             guest.try_to_read(site)
+    robbed = Guest(recorder, "user renew", site)
+    robbed.fetch(None, robbed.token)
+    faults.cut_off(home)
+    robbed.lose_right(faults.of(*others))
+    robbed.try_to_read_while_cut_off(site)
+    faults.mend_all()
     events = Counter((event["action"], event["target"]) for event in _operator(recorder, "audit")["events"])
     events.subtract(("dataset transfer", guest.field.name) for guest in guests)  # to its guest
     wrong = sum(events[guest.way, guest.targets[0]] != 1 or events["ingest", guest.field.name] != 1 for guest in guests)

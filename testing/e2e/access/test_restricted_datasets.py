@@ -108,6 +108,21 @@ def test_a_result_over_http_needs_a_grant_even_at_a_signed_address(mirror, clust
     assert statuses() == {403}
 
 
+def test_a_replaced_token_ends_its_signed_addresses_and_its_ingests(mirror, cluster, owner):
+    robbed = User.add(cluster, "robbed")
+    owner.json("dataset", "grant", "open", "robbed", "write")
+    job = robbed.json("submit", mirror.write(DAY | {"from": "open", "compute": {"n": "sum(open.v)"}}))
+    assert web.status(job["zarr_url"] + "/n/0") == 200
+    with robbed.bare() as bare, Stream(bare, dataset := describe(bare, "open")) as stream:
+        stream.stage(grid_source(dataset, [pieces.T0]), slab(np.ones(12)))
+        renewed = User(cluster, "robbed", cluster.json("user", "renew", "robbed", new_token=True)["token"])
+        assert web.status(job["zarr_url"] + "/n/0") == 403
+        stream.confirm()
+        assert stream.failure()[0] == "BAD_TOKEN"
+    with renewed.store() as store:
+        assert web.status(store.job(job["job"]).zarr_url + "/n/0") == 200
+
+
 def test_an_export_needs_a_grant(guest, granted, tmp_path_factory):
     folder = tmp_path_factory.mktemp("export") / "files"
     assert "restricted" in guest.call("export", "secret", "-o", folder, snapshot="before").failed()
@@ -138,6 +153,24 @@ def test_a_drop_does_not_lift_the_restriction_from_its_jobs_or_the_map(mirror, c
     with guest.bare() as bare:
         assert refusal(bare.clients.Fetch, client.FetchRequest(job=job, **TIMEOUT))[0] == "FORBIDDEN"
     assert "may not change" in owner.call("ingest", "gone", file).failed()
+
+
+def test_the_rights_to_a_dropped_dataset_can_change_while_they_guard_a_saved_one(mirror, cluster, owner, guest, file):
+    owner.json("dataset", "create", "source", like=file)
+    owner.json("ingest", "source", file)
+    owner.json("dataset", "restrict", "source")
+    owner.json("run", mirror.write(STAGE | {"from": "source", "compute": {"n": "sum(source.v)"}}), save="product")
+    cluster.json("dataset", "drop", "source", yes=True)
+    assert "restricted" in guest.call("dataset", "show", "product").failed()
+    owner.json("dataset", "grant", "source", "guest", "read")
+    guest.json("dataset", "show", "product")
+
+    guest.json("dataset", "create", "source", like=file)
+    assert "Only its owner" in guest.call("dataset", "restrict", "source#0", off=True).failed()
+    owner.json("dataset", "revoke", "source#0", "guest")
+    assert "restricted" in guest.call("dataset", "show", "product").failed()
+    owner.json("dataset", "restrict", "source#0", off=True)
+    assert cluster.json("audit")["events"][-1]["action"] == "dataset restrict --off"
 
 
 def test_the_name_stays_visible_and_the_coverage_does_not(owner, guest, granted):

@@ -7,6 +7,7 @@ import time
 import numpy as np
 import pytest
 
+from harness import web
 from harness.cluster import Cluster, trixel
 from harness.known import load, total_of, write_globe
 from harness.mirror import Mirror
@@ -80,6 +81,27 @@ def test_a_revoked_user_is_told_so_though_a_site_that_is_cut_off_has_not_heard(t
         assert "revoked" in user.call("versions").failed()
         with pytest.raises(importlib.import_module("trixel").Refused, match="revoked"), user.store() as store:
             store.versions()
+
+
+def test_a_site_that_is_cut_off_delivers_only_what_is_not_restricted(tmp_path):
+    with Cluster(tmp_path / "cluster", sites=3, nodes_per_site=1, processors=2, round_trip_ms=10) as cluster:
+        user, (alone, *others) = User.add(cluster, "ada"), cluster.sites()
+        jobs, out = {}, tmp_path / "out.csv"
+        for name in ("open", "secret"):
+            load(cluster, name, write_globe(tmp_path / f"{name}.nc", 30, range(1), np.float32))
+            text = Mirror(cluster, tmp_path).write(total_of(name, "2016-01-02"))
+            jobs[name] = user.json("submit", text, site=alone)
+        cluster.json("dataset", "grant", "secret", "ada", "read")
+        cluster.json("dataset", "restrict", "secret", site=alone)
+        cluster.await_full_replication()
+        assert web.status(jobs["secret"]["zarr_url"] + "/.zmetadata") == 200
+        for other in others:
+            trixel("cluster", "partition", alone, other, dir=cluster.folder).succeeded()
+        cluster.json("dataset", "revoke", "secret", "ada", site=others[0])
+
+        user.call("result", jobs["secret"]["job"], "-o", out, site=alone, timeout="3s").failed(3)
+        assert web.status(jobs["secret"]["zarr_url"] + "/.zmetadata") == 503
+        user.json("result", jobs["open"]["job"], "-o", out, site=alone)
 
 
 def test_start_node_does_not_wait_for_a_node_that_is_cut_off_from_the_leader(tmp_path):

@@ -8,6 +8,7 @@ class Error(Exception):
     """
 
     retry_after: float | None = None
+    may_have_written = False
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)

@@ -84,6 +84,7 @@ class Federation:
     def attempt(self, work: Callable[[Node], T], timeout: IdleTimeout) -> T:
         """Repeats the work at one node after another, for as long as its failures may be that node's own."""
         most_telling: Error | None = None
+        may_have_written = False
         pardons, refusals = max(3, min(len(self.nodes), SAMPLE)), 0
         while True:
             node, began = None, time.monotonic()
@@ -95,8 +96,13 @@ class Federation:
                 self._budget.succeeded()
                 return outcome
             except Error as error:
+                if may_have_written and error.code in ("BAD_TOKEN", "FORBIDDEN"):
+                    # A refusal would say that nothing was changed.
+                    doubt = "The change may or may not have been made: its reply was lost, and its repeat was refused."
+                    raise Unavailable("CATALOG_UNAVAILABLE", f"{doubt} {error}") from None
                 if error.code not in _NODES_OWN | _SITES_OWN:
                     raise
+                may_have_written |= error.may_have_written
                 if node and error.retry_after is not None:
                     self._wait_out(error, node, timeout, error.retry_after if refusals else 0)
                     most_telling, refusals = error, refusals + 1

@@ -35,6 +35,7 @@ _OPTIONS = [
 ]
 # A call's own thread reads its replies, which halves their cost. A ping is not read to its end, so it cannot have this.
 _WORK_OPTIONS = [*_OPTIONS, ("SingleThreadedUnaryStream", 1)]
+_WRITES = {"CancelJob", "ChangeRights", "CommitParts", "CreateDataset", "Delete", "Save"}
 _ERRORS = {
     grpc.StatusCode.INVALID_ARGUMENT: Refused,
     grpc.StatusCode.UNAUTHENTICATED: Refused,
@@ -102,7 +103,9 @@ class Node:
                 accept(message)
                 watch.waiting_since = time.monotonic()
         except grpc.RpcError as failure:
-            raise watch.error or self._error(failure) from None
+            error = watch.error or self._error(failure)
+            error.may_have_written = method in _WRITES and isinstance(error, Unavailable) and error.retry_after is None
+            raise error from None
         finally:
             watch.has_ended.set()
             call.cancel()
@@ -172,6 +175,7 @@ class _Watch(threading.Thread):
             raise Unavailable("NODE_UNREACHABLE", f"Node {self._node.address} has stopped answering.")
         try:
             ping.result()
-        except Error:
-            if self.waiting_since == since:
+        except Error as error:
+            # A node that refuses the token is alive, and may yet report a write that began in time.
+            if self.waiting_since == since and error.code != "BAD_TOKEN":
                 raise

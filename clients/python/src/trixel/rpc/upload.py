@@ -73,7 +73,8 @@ class Upload:
 
         try:
             node.stream("Ingest", requests(), IngestReply, accept)
-        except Error:
+        except Error as error:
+            error.may_have_written = bool(self._staged.attempt)
             if not failures:
                 raise
         finally:

@@ -170,9 +170,17 @@ final class DatasetClient {
     }
 
     Optional<String> snapshotId(String dataset, long version) {
-        return Optional.of(
-                        describe(requestFor(dataset).setNamedVersion(version)).getVersionName())
-                .filter(name -> !name.isEmpty());
+        try {
+            return Optional.of(describe(requestFor(dataset).setNamedVersion(version))
+                            .getVersionName())
+                    .filter(name -> !name.isEmpty());
+        } catch (TrixelException e) {
+            // The ingest has taken effect, so a right that was lost since must not make it a refusal.
+            if (e.code().isDenial()) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     DatasetList describeOne(String dataset, boolean mayBeStale) {

@@ -17,6 +17,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.EarlierRelease;
@@ -177,13 +178,20 @@ final class FailoverNodes implements AutoCloseable {
         boolean isOwed = true;
         Set<Integer> outdated = new HashSet<>();
         int refusals = 0;
+        boolean mayHaveWritten = false;
         for (boolean isFirstTry = true; ; isFirstTry = false) {
-            Optional<Failure> failure =
-                    tryOnce(deadline, isFirstTry ? preferred : Optional.empty(), attempt, isOwed, isFirstTry, outdated);
+            Optional<Failure> failure;
+            try {
+                failure = tryOnce(
+                        deadline, isFirstTry ? preferred : Optional.empty(), attempt, isOwed, isFirstTry, outdated);
+            } catch (TrixelException e) {
+                throw mayHaveWritten ? afterLostWrite(e) : e;
+            }
             if (failure.isEmpty()) {
                 budget.succeeded();
                 return;
             }
+            mayHaveWritten |= failure.get().mayHaveWritten();
             isOwed = deadline.tryFailed(failure.get().error(), failure.get().culprit())
                     && failure.get().wasUnfair();
             if (isOwed ? deadline.isGraceOver() : deadline.isOver()) {
@@ -193,6 +201,16 @@ final class FailoverNodes implements AutoCloseable {
             InterruptibleWaits.sleep(
                     error.retryAfter().isPresent() ? pauseAfterRefusal(error, refusals++, deadline) : RETRY_PAUSE);
         }
+    }
+
+    /** A refusal says that nothing was changed. A caller who has lost a right can no longer find out whether that is so. */
+    private static TrixelException afterLostWrite(TrixelException failure) {
+        return !failure.code().isDenial()
+                ? failure
+                : new TrixelException(
+                        ErrorCode.CATALOG_UNAVAILABLE,
+                        "The change may or may not have been made: its reply was lost, and its repeat was refused. %s",
+                        failure.getMessage());
     }
 
     /**
@@ -211,7 +229,7 @@ final class FailoverNodes implements AutoCloseable {
     }
 
     /** @param wasUnfair whether the try took long, and yet says nothing of whether the request can be met */
-    private record Failure(TrixelException error, String culprit, boolean wasUnfair) {}
+    private record Failure(TrixelException error, String culprit, boolean wasUnfair, boolean mayHaveWritten) {}
 
     /**
      * Throws a failure that no other node would mend.
@@ -234,7 +252,7 @@ final class FailoverNodes implements AutoCloseable {
                 throw e;
             }
             // On a busy machine a cold JVM may spend the pings' deadlines on its own start.
-            return Optional.of(new Failure(e, "", isFirstTry && isSlow(tried)));
+            return Optional.of(new Failure(e, "", isFirstTry && isSlow(tried), /* mayHaveWritten= */ false));
         }
         deadline.foundNode();
         noteVersion(node.pong().getVersion());
@@ -266,7 +284,10 @@ final class FailoverNodes implements AutoCloseable {
                     ? "node " + node.node()
                     : "site " + node.pong().getSite();
             return Optional.of(new Failure(
-                    e, culprit, isCutOff || nodeTry.wasSilent() || (remedy == Remedy.REPLACE_NODE && isSlow(tried))));
+                    e,
+                    culprit,
+                    isCutOff || nodeTry.wasSilent() || (remedy == Remedy.REPLACE_NODE && isSlow(tried)),
+                    nodeTry.wasWrite() && e.retryAfter().isEmpty()));
         }
     }
 

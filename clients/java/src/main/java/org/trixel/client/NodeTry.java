@@ -3,11 +3,13 @@ package org.trixel.client;
 import com.google.common.collect.Comparators;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
 import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
@@ -23,6 +25,28 @@ final class NodeTry implements AutoCloseable {
     /** An older call has work to lose, and waits until its node is known to be lost. */
     private static final Duration YOUNG = Duration.ofSeconds(10);
 
+    /** An ingest is one only once it has been told to commit. */
+    private static final Set<String> WRITES = Set.of(
+            "AlterDataset",
+            "CancelJob",
+            "ChangeMembers",
+            "ChangeRights",
+            "ChangeTag",
+            "ChangeUser",
+            "CommitParts",
+            "Compaction",
+            "CreateDataset",
+            "Delete",
+            "DropDataset",
+            "FinalizeUpgrade",
+            "Healing",
+            "ReleaseBackups",
+            "RestoreDataset",
+            "Retain",
+            "Save",
+            "SetSplitting",
+            "SplitTiles");
+
     private final NodePool pool;
     private final NodePool.Choice node;
     private final ProgressDeadline deadline;
@@ -31,6 +55,7 @@ final class NodeTry implements AutoCloseable {
     private final Stopwatch age = new Stopwatch();
     private boolean wasCutOff;
     private boolean wasSilent;
+    private boolean wasWrite;
 
     /** @param isOwed whether the request has had no fair try yet, so that this one may go on into the grace */
     NodeTry(NodePool pool, NodePool.Choice node, ProgressDeadline deadline, boolean isOwed) {
@@ -69,7 +94,7 @@ final class NodeTry implements AutoCloseable {
             leaveIfSilent();
             leaveIfCutOff(watch.look(deadline.idle()), Duration.ZERO);
         };
-        node.connection().stream(
+        connectionFor(method).stream(
                 method,
                 request,
                 method.getType().serverSendsOneMessage() ? replies : replies.andThen(_ -> check.run()),
@@ -81,7 +106,7 @@ final class NodeTry implements AutoCloseable {
      * cannot end without the catalog, so the time without that is known to be waiting.
      */
     <Q, R> void callSilent(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        node.connection().stream(method, request, replies, () -> checkContact(Duration.ZERO));
+        connectionFor(method).stream(method, request, replies, () -> checkContact(Duration.ZERO));
     }
 
     /**
@@ -89,7 +114,7 @@ final class NodeTry implements AutoCloseable {
      * and at most half of the timeout.
      */
     <Q, R> DuplexCall<Q, R> openSilent(MethodDescriptor<Q, R> method) {
-        return node.connection()
+        return connectionFor(method)
                 .open(
                         method,
                         () -> checkContact(Comparators.min(
@@ -109,12 +134,25 @@ final class NodeTry implements AutoCloseable {
 
     /** Makes a call that only its node can end, or that node's death. */
     <Q, R> void callUntimed(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        node.connection().stream(method, request, replies);
+        connectionFor(method).stream(method, request, replies);
     }
 
     /** Likewise, both ways. */
     <Q, R> DuplexCall<Q, R> openUntimed(MethodDescriptor<Q, R> method) {
-        return node.connection().open(method, () -> {});
+        return connectionFor(method).open(method, () -> {});
+    }
+
+    private NodeConnection connectionFor(MethodDescriptor<?, ?> method) {
+        wasWrite |= WRITES.contains(method.getBareMethodName());
+        return node.connection();
+    }
+
+    void noteWrite() {
+        wasWrite = true;
+    }
+
+    boolean wasWrite() {
+        return wasWrite;
     }
 
     boolean isAt(String address) {

@@ -138,7 +138,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
                 if (reply.hasAccepted()) {
                     accepted = reply.getAccepted();
                     sendFiles.accept(call);
-                    reply = commit(call);
+                    reply = commit(call, node);
                 }
                 outcomes.add(reply.getCommitted());
             }
@@ -181,7 +181,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     /** Each {@code staged} after the first means that another write of the same units came in between. */
-    private IngestReply commit(DuplexCall<IngestRequest, IngestReply> call) {
+    private IngestReply commit(DuplexCall<IngestRequest, IngestReply> call, NodeTry node) {
         IngestReply reply = end(call);
         IdleTimeout conflicts = new IdleTimeout(timeout);
         for (int asked = 0; reply.hasStaged(); asked++) {
@@ -191,6 +191,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
                         "Others keep changing the same steps or granules. Nothing was ingested. Repeat the ingest.");
             }
             staged = reply.getStaged();
+            node.noteWrite();
             call.send(IngestRequest.newBuilder()
                     .setCommit(IngestRequest.Commit.newBuilder().setSeenVersion(staged.getSeenVersion()))
                     .build());

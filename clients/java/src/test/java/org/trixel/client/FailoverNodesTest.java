@@ -17,9 +17,11 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.PartsRequest;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.SubmitRequest;
 
@@ -64,6 +66,53 @@ class FailoverNodesTest {
             half.withFailover(
                     deadline(Duration.ofMinutes(1)),
                     node -> assertThat(node.waitMillis()).isPositive());
+        }
+    }
+
+    @Test
+    void aWriteIsWaitedForThoughItsNodeRefusesPingsMeanwhile() {
+        AtomicInteger refusals = new AtomicInteger();
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> {
+            if (request instanceof PartsRequest) {
+                return ScriptedChannel.NEVER;
+            }
+            refusals.incrementAndGet();
+            throw new TrixelException(ErrorCode.BAD_TOKEN, "Revoked");
+        });
+        Runnable whenQuiet = () -> {
+            if (refusals.get() >= 8) {
+                throw new IllegalStateException("Still waiting");
+            }
+        };
+
+        try (NodeConnection node = new NodeConnection("a", "a", 1, dialer, () -> {})) {
+            assertThatThrownBy(() -> node.stream(
+                            ClientsGrpc.getCommitPartsMethod(), PartsRequest.getDefaultInstance(), _ -> {}, whenQuiet))
+                    .hasMessage("Still waiting");
+        }
+    }
+
+    @Test
+    void aWriteWhoseReplyWasLostIsNotCalledRefusedThoughAReadIs() {
+        AtomicInteger calls = new AtomicInteger();
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> {
+            if (request instanceof Empty) {
+                return Pong.newBuilder().setReady(true).build();
+            }
+            throw new TrixelException(
+                    calls.incrementAndGet() % 2 == 1 ? ErrorCode.NODE_UNREACHABLE : ErrorCode.BAD_TOKEN, "Failed");
+        });
+
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.call(
+                            ClientsGrpc.getCommitPartsMethod(),
+                            _ -> PartsRequest.getDefaultInstance(),
+                            Duration.ofMinutes(1)))
+                    .isInstanceOfSatisfying(
+                            TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CATALOG_UNAVAILABLE));
+            assertThatThrownBy(() -> nodes.list(ClientsGrpc.getListUsersMethod(), 0, Duration.ofMinutes(1)))
+                    .isInstanceOfSatisfying(
+                            TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_TOKEN));
         }
     }
 

@@ -23,6 +23,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.BackupPart;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
@@ -105,6 +106,9 @@ public interface Catalog extends AutoCloseable {
      * call.
      */
     void sync(Duration timeout);
+
+    /** Likewise, unless a barrier or a job's confirmation has succeeded that began after a moment, and at most so long ago. */
+    void syncSince(Stopwatch moment, Duration maxAge, Duration timeout);
 
     /**
      * The version gate: refuses ({@code BAD_ARGUMENT}) unless the federation has been raised to a format. It costs nothing

@@ -24,9 +24,11 @@ import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
 import org.trixel.catalog.state.VersionRegistry;
 import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.RegionFileTable;
 import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateFormat;
+import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
@@ -38,6 +40,7 @@ import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.BackupPart;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
@@ -56,6 +59,7 @@ import org.trixel.protocol.v1.UpgradeStatus;
  */
 public abstract class LoggedCatalog implements Catalog {
     private final JobWriteBatcher jobWriteBatcher;
+    private final LatestBarrier barrier = new LatestBarrier();
 
     protected LoggedCatalog(Executor threads) {
         jobWriteBatcher = new JobWriteBatcher(this::write, () -> replica().index(), threads);
@@ -149,11 +153,13 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout) {
-        Command.Job entry = Command.Job.newBuilder()
+        Optional<Author> author = Authorship.current(view()).filter(_ -> view().format() >= AuthorRights.FIRST_FORMAT);
+        Command.Job.Builder signed = Command.Job.newBuilder()
                 .setRecord(RegionFileTable.withChecksum(job, view().format()).toBuilder()
                         .setSnapshot(snapshot.orElse(0)))
-                .setPinned(snapshot.isPresent())
-                .build();
+                .setPinned(snapshot.isPresent());
+        author.ifPresent(signed::setAuthor);
+        Command.Job entry = signed.build();
         requireFormatOf(entry, timeout);
         replica().checkRoom(entry.getRecord());
         JobId id = new JobId(job.getId());
@@ -161,16 +167,17 @@ public abstract class LoggedCatalog implements Catalog {
         if (hasRegions) {
             Command.Job.Builder brief = entry.toBuilder();
             brief.getRecordBuilder().clearRegions();
-            jobWriteBatcher.write(Optional.of(brief.build()), timeout);
+            writeJob(Optional.of(brief.build()), timeout);
         }
         // The file's last job may have been forgotten meanwhile.
         if (!hasRegions || !jobs().isKept(id)) {
-            jobWriteBatcher.write(Optional.of(entry), timeout);
+            writeJob(Optional.of(entry), timeout);
         }
         return view().job(id).orElseThrow(() -> {
             JobRecord refused = job.toBuilder()
                     .setSnapshot(snapshot.orElseGet(view()::version))
                     .build();
+            author.ifPresent(its -> new AuthorRights(its, access().users(), access().rights()).checkMayRun(refused));
             retention().check(refused);
             replica().checkRoom(refused);
             // It was refused by the log, and would not be now.
@@ -186,7 +193,18 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public void sync(Duration timeout) {
-        jobWriteBatcher.write(Optional.empty(), timeout);
+        writeJob(Optional.empty(), timeout);
+    }
+
+    @Override
+    public void syncSince(Stopwatch moment, Duration maxAge, Duration timeout) {
+        if (!barrier.isAfter(moment, maxAge)) {
+            sync(timeout);
+        }
+    }
+
+    private void writeJob(Optional<Command.Job> job, Duration timeout) {
+        barrier.pass(() -> jobWriteBatcher.write(job, timeout));
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.trixel.node.NodeAccess;
 import org.trixel.node.auth.Principal;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.JobRecord;
 
 /** The table of a node's HTTP addresses, which {@code docs/http.md} describes, and of who may ask for each. Thread-safe. */
 final class HttpRoutes implements Consumer<HttpCall> {
@@ -121,19 +122,19 @@ final class HttpRoutes implements Consumer<HttpCall> {
         serveResult(call, callerOf(call), path);
     }
 
-    private void signedResult(HttpCall call, List<String> path) {
-        String user = addresses.userOf(first(path), jobIn(rest(path)));
-        serveResult(call, signer(user), rest(path));
-    }
-
     /** A token would not help the reader of a signed address, so the refusal does not ask for one. */
-    private Principal.Client signer(String user) {
+    private void signedResult(HttpCall call, List<String> path) {
+        SignedAddresses.Signer signer = addresses.signerOf(first(path), jobIn(rest(path)));
         try {
-            return node.authenticator().userNamed(user);
+            serveResult(call, node.authenticator().userNamed(signer.user(), signer.tokenIndex()), rest(path));
         } catch (TrixelException e) {
+            if (e.code() != ErrorCode.BAD_TOKEN) {
+                throw e;
+            }
             // A node that is catching up may not have heard of the user yet.
             ErrorCode code = node.unreadiness().get().isEmpty() ? ErrorCode.FORBIDDEN : ErrorCode.NODE_UNREACHABLE;
-            throw new TrixelException(code, "This address was made for '%s'. %s", user, e.getMessage()).causedBy(e);
+            throw new TrixelException(code, "This address was made for '%s'. %s", signer.user(), e.getMessage())
+                    .causedBy(e);
         }
     }
 
@@ -147,11 +148,15 @@ final class HttpRoutes implements Consumer<HttpCall> {
         String type = key.contains(".z") ? HttpCall.JSON_TYPE : CHUNK_TYPE;
         ZarrResults.Fetcher fetcher =
                 (request, frames) -> node.calls().call(caller, ClientsGrpc.getFetchMethod(), request, frames);
+        Consumer<JobRecord> checkDelivery = record -> {
+            node.permissions().checkDelivery(caller, record);
+            node.catalog().checkNotCancelled(job);
+        };
         node.calls()
                 .admit(
                         caller,
                         () -> call.whileConnected(() -> {
-                            Supplier<Optional<byte[]>> object = results.prepare(job, key, fetcher);
+                            Supplier<Optional<byte[]>> object = results.prepare(job, key, fetcher, checkDelivery);
                             memory.with(
                                     caller.user(),
                                     ZarrResults.BYTES_TO_READ,

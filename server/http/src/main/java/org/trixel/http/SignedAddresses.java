@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.security.MessageDigest;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.NodeConfig;
@@ -18,14 +21,18 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.JobList;
 
 /**
- * Signed addresses of results, for readers that send no token: {@code BASE/signed/USER.SIGNATURE/JOB.zarr}. The
- * signature is an HMAC of the user and the job. It gives no right of its own: each read is made as that user, with the
- * rights that the user has then. Its key is derived from this node's, so an address outlives a restart, but holds here
- * only. Thread-safe.
+ * Signed addresses of results, for readers that send no token: {@code BASE/signed/USER.TOKEN-SIGNATURE/JOB.zarr}.
+ * The signature is an HMAC of the job, the user and the number of the user's token. It gives no right of its own: each read is
+ * made as with that token, with the rights that it has then. Its key is derived from this node's, so an address outlives a
+ * restart, but holds here only. Thread-safe.
  */
 final class SignedAddresses {
     static final String ROUTE = "signed";
     static final String ENDING = ".zarr";
+    private static final Pattern PASS = Pattern.compile("(\\S+)\\.(?:(\\d{1,18})-)?\\p{XDigit}+");
+
+    /** @param tokenIndex empty in an address that release 7c17572e signed */
+    record Signer(String user, OptionalLong tokenIndex) {}
 
     private final String base;
     private final Supplier<HashFunction> hmac;
@@ -59,23 +66,37 @@ final class SignedAddresses {
     }
 
     private String addressFor(Principal caller, String job) {
-        return caller instanceof Principal.Client
-                ? String.join("/", base, ROUTE, passFor(caller.user(), job), job + ENDING)
+        return caller instanceof Principal.Client client
+                ? String.join(
+                        "/",
+                        base,
+                        ROUTE,
+                        passFor(new Signer(client.user(), OptionalLong.of(client.tokenIndex())), job),
+                        job + ENDING)
                 : "";
     }
 
-    private String passFor(String user, String job) {
-        return user + "." + hmac.get().hashString(job + " " + user, StandardCharsets.UTF_8);
+    private String passFor(Signer signer, String job) {
+        String token = signer.tokenIndex().isPresent() ? signer.tokenIndex().getAsLong() + "-" : "";
+        String signed = (job + " " + signer.user() + " " + token).stripTrailing();
+        return signer.user() + "." + token + hmac.get().hashString(signed, StandardCharsets.UTF_8);
     }
 
     /** @param pass the part of an address before the job */
-    String userOf(String pass, String job) {
-        String user = pass.substring(0, Math.max(0, pass.lastIndexOf('.')));
-        byte[] expected = passFor(user, job).getBytes(StandardCharsets.UTF_8);
+    Signer signerOf(String pass, String job) {
+        Matcher parts = PASS.matcher(pass);
+        Signer signer = !parts.matches()
+                ? new Signer("", OptionalLong.empty())
+                : new Signer(
+                        parts.group(1),
+                        parts.group(2) == null
+                                ? OptionalLong.empty()
+                                : OptionalLong.of(Long.parseLong(parts.group(2))));
+        byte[] expected = passFor(signer, job).getBytes(StandardCharsets.UTF_8);
         if (!MessageDigest.isEqual(expected, pass.getBytes(StandardCharsets.UTF_8))) {
             throw new TrixelException(
                     ErrorCode.FORBIDDEN, "This node did not sign this address. Copy it whole, or ask for a new one.");
         }
-        return user;
+        return signer;
     }
 }

@@ -19,6 +19,7 @@ import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Authenticator;
+import org.trixel.node.auth.Permissions;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
@@ -138,7 +139,15 @@ public final class Node implements AutoCloseable {
                 catalog.service()));
         NodeMetrics metrics = new NodeMetrics(self, catalog, dir, store, watchdog);
         access = new NodeAccess(
-                config, catalog.view(), routes, authenticator, server.inProcess(), heap, metrics::unreadiness, sink -> {
+                config,
+                catalog.view(),
+                routes,
+                authenticator,
+                new Permissions(catalog),
+                server.inProcess(),
+                heap,
+                metrics::unreadiness,
+                sink -> {
                     metrics.report(sink);
                     services.report(sink);
                     wanScheduler.report(sink);

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.node.auth.Authenticator;
+import org.trixel.node.auth.Permissions;
 import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -19,6 +20,7 @@ public record NodeAccess(
         CatalogView catalog,
         RpcRoutes routes,
         Authenticator authenticator,
+        Permissions permissions,
         InProcessCalls calls,
         ParentBudget heap,
         Supplier<Optional<String>> unreadiness,

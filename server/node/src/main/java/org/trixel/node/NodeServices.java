@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.disk.PieceStore;
 import org.trixel.node.admin.AdminServices;
+import org.trixel.node.auth.Permissions;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.export.ExportService;
@@ -47,6 +48,7 @@ public final class NodeServices implements AutoCloseable {
         maintenance = new MaintenanceServices(network, catalog, cpu, heap, data, sweepAfter);
         queries = new QueryServices(network, catalog, cpu, heap, data, limits, results, reuse, maintenance.scanLoad());
 
+        routes.checkCallersAgainBy(new Permissions(catalog)::checkActive);
         data.route(routes);
         maintenance.route(routes);
         queries.route(routes, guard);

@@ -62,6 +62,11 @@ public enum ErrorCode {
         return kind;
     }
 
+    /** Whether the caller lacks a right, or a good token. */
+    public boolean isDenial() {
+        return this == BAD_TOKEN || this == FORBIDDEN;
+    }
+
     /** Whether the request itself is at fault, so that every node would refuse it alike. */
     public boolean isRefusal() {
         return kind.isRefusal();

@@ -11,6 +11,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -239,6 +240,14 @@ public final class NodeConnection implements AutoCloseable {
         pings.close();
     }
 
+    /** A node that refuses the token is alive. It may be about to report a write that the token began in time. */
+    private static boolean wentUnanswered(CompletableFuture<Pong> ping) {
+        return ping.isCompletedExceptionally()
+                && !(ping.state() == Future.State.FAILED
+                        && ping.exceptionNow() instanceof TrixelException e
+                        && e.code() == ErrorCode.BAD_TOKEN);
+    }
+
     /** Runs each time a call has been quiet for a while: pings the node, and throws if the last ping failed. */
     private final class LivenessCheck implements Runnable {
         private @Nullable CompletableFuture<Pong> asked;
@@ -252,7 +261,7 @@ public final class NodeConnection implements AutoCloseable {
             if (silentNanos < tolerated.toNanos()) {
                 return;
             }
-            if (asked != null && asked.isCompletedExceptionally() && silentNanos > PING_DEADLINE.toNanos()) {
+            if (asked != null && wentUnanswered(asked) && silentNanos > PING_DEADLINE.toNanos()) {
                 if (sinceFailure == null || sinceFailure.elapsed().toNanos() > silentNanos) {
                     sinceFailure = new Stopwatch();
                 }

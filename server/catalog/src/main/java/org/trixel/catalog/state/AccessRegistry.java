@@ -38,9 +38,9 @@ public final class AccessRegistry {
         return new RightsTable(store);
     }
 
-    /** The index of the latest entry that revoked a user, changed a right or cancelled a job. */
+    /** The index of the latest entry that changed a user, changed a right or cancelled a job. */
     public long changedAt() {
-        return view.head().getAccessChangedAt();
+        return Math.max(view.head().getAccessChangedAt(), view.head().getUsersChangedAt());
     }
 
     /** The next page of the audit, oldest first. */

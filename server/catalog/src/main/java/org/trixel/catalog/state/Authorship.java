@@ -1,6 +1,9 @@
 package org.trixel.catalog.state;
 
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
@@ -12,28 +15,46 @@ import org.trixel.catalog.view.CatalogView;
  * commands have the rights of the user {@code shared}, so one that should have had an author is refused rather than trusted.
  */
 public final class Authorship {
-    private static final ScopedValue<Author> AUTHOR = ScopedValue.newInstance();
+    private static final ScopedValue<Optional<Author>> AUTHOR = ScopedValue.newInstance();
 
     private Authorship() {}
 
     public static <T> T as(Author author, Supplier<T> work) {
-        return ScopedValue.where(AUTHOR, author).call(work::get);
+        return ScopedValue.where(AUTHOR, Optional.of(author)).call(work::get);
+    }
+
+    /** For what the node itself writes while it serves a user. */
+    public static <T> T asNode(Supplier<T> work) {
+        return ScopedValue.where(AUTHOR, Optional.empty()).call(work::get);
+    }
+
+    /** This thread's author, as the federation's format has it. */
+    public static Optional<Author> current(CatalogView view) {
+        return AUTHOR.orElse(Optional.empty())
+                .filter(_ -> view.format() >= UserTable.FIRST_FORMAT)
+                .map(author -> FormatGate.cutTo(
+                        view.format(),
+                        author.toBuilder().setSeenIndex(view.index()).build()));
     }
 
     /** The command as it is to be proposed. */
     public static Command signed(Command command, CatalogView view) {
-        if (!AUTHOR.isBound() || isIncidental(command) || view.format() < UserTable.FIRST_FORMAT) {
+        if (isIncidental(command) || (command.hasFinishWidening() && view.format() < AuthorRights.FIRST_FORMAT)) {
             return command;
         }
-        return command.toBuilder()
-                .setAuthor(AUTHOR.get().toBuilder().setSeenIndex(view.index()))
-                .build();
+        return current(view)
+                // The audit has the widening's beginning.
+                .map(author -> command.hasFinishWidening()
+                        ? author.toBuilder().clearAction().build()
+                        : author)
+                .map(author -> command.toBuilder().setAuthor(author).build())
+                .orElse(command);
     }
 
     /** These prepare a change, complete it or clear up after it, and are none themselves. */
     private static boolean isIncidental(Command command) {
         return switch (command.getKindCase()) {
-            case CONFIRM, RENEW, ABORT, STAGE_PAGE, ADVANCE_PAGES, FINISH_WIDENING, SWITCH_OVER, CANCEL -> true;
+            case CONFIRM, RENEW, ABORT, STAGE_PAGE, ADVANCE_PAGES, STAND_IN, SWITCH_OVER, CANCEL -> true;
             default -> false;
         };
     }

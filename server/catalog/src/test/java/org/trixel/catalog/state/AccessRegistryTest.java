@@ -6,15 +6,19 @@ import static org.trixel.catalog.Samples.steps;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.AuditEvent;
 import org.trixel.protocol.v1.RightsChange;
 import org.trixel.protocol.v1.RightsChange.Right;
@@ -159,13 +163,104 @@ class AccessRegistryTest {
                 .containsExactly(100_003L);
     }
 
+    /** An empty command would be refused too, but not for its token. */
+    @ParameterizedTest
+    @EnumSource(
+            names = {"JOIN", "KIND_NOT_SET"},
+            mode = EnumSource.Mode.EXCLUDE)
+    void noKindOfCommandTakesAReplacedToken(Command.KindCase kind) {
+        long replaced = access.users().require("ada").getAddedAt();
+        log.append(renew(UserChange.Renew.newBuilder().setTokenSha256("new")));
+
+        Command.Builder command = empty(kind, by("ada", ""));
+        command.getAuthorBuilder().setTokenIndex(replaced);
+        assertRefused(ErrorCode.BAD_TOKEN, () -> log.append(command));
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "CHANGE_USER",
+                "CHANGE_TAG",
+                "CHANGE_RETENTION",
+                "DROP",
+                "RESTORE",
+                "NOTE_BACKUP",
+                "UPDATE_MEMBERS",
+                "LEAVE",
+                "BEGIN",
+                "SPLITTING",
+                "CONFIGURE_COMPACTION",
+                "CONFIGURE_HEALING",
+                "FINALIZE"
+            })
+    void aNodesWordMakesNobodyAnOperator(Command.KindCase kind) {
+        Command.Builder command = empty(kind, by("ada", ""));
+        command.getAuthorBuilder().setIsOperator(true);
+        assertRefused(ErrorCode.BAD_TOKEN, () -> log.append(command));
+    }
+
+    @Test
+    void theOperatorsTokenCountsBesideAnothersOnlyOnceEveryOperatorHasExpired() {
+        log.append(addUser(
+                "chief", UserChange.Add.newBuilder().setRole(User.Role.OPERATOR).setExpiresAfterMillis(1000)));
+        log.append(revoke("shared"));
+        Command.Builder adding = addUser("boss", UserChange.Add.newBuilder());
+        adding.getAuthorBuilder().setUser("ada").setTimeMillis(999);
+        assertRefused(ErrorCode.BAD_TOKEN, () -> log.append(adding));
+        assertRefused(ErrorCode.FORBIDDEN, () -> log.append(grant(Right.WRITE).setAuthor(adding.getAuthor())));
+
+        adding.getAuthorBuilder().setTimeMillis(1000);
+        log.append(adding);
+        assertThat(access.users().named("boss")).isPresent();
+    }
+
+    @Test
+    void aJobIsConfirmedAndCancelledOnlyByThoseWhoMay() {
+        Command.Builder restriction = grant(Right.NONE);
+        restriction.getChangeRightsBuilder().setRestricted(true);
+        log.append(restriction);
+        Command.Builder both = Command.newBuilder();
+        for (String user : List.of("ada", "shared")) {
+            both.getConfirmBuilder()
+                    .addJobsBuilder()
+                    .setAuthor(by(user, "").getAuthor())
+                    .getRecordBuilder()
+                    .setId(Samples.jobId(user).text())
+                    .addDatasets("rain");
+        }
+        log.append(both);
+        assertThat(log.view.job(Samples.jobId("ada"))).isEmpty();
+
+        JobId confirmed = Samples.jobId("shared");
+        assertRefused(ErrorCode.FORBIDDEN, () -> log.append(by("ada", "").setCancelJob(confirmed.text())));
+        log.append(by("shared", "").setCancelJob(confirmed.text()));
+        assertThat(log.view.isCancelled(confirmed)).isTrue();
+    }
+
+    @Test
+    void aWideningIsNotFinishedWithoutTheRightToWrite() {
+        assertRefused(
+                ErrorCode.FORBIDDEN, () -> log.append(by("ada", "").setFinishWidening(log.widen(Samples.RAIN.halo()))));
+    }
+
+    private static Command.Builder empty(Command.KindCase kind, Command.Builder command) {
+        var field = Command.getDescriptor().findFieldByNumber(kind.getNumber());
+        return command.setField(field, Command.getDefaultInstance().getField(field));
+    }
+
     private List<String> actions() {
         return access.eventsAfter(0).stream().map(AuditEvent::getAction).toList();
     }
 
     private Command.Builder by(String user, String action) {
         return Command.newBuilder()
-                .setAuthor(Author.newBuilder().setUser(user).setAction(action).setSeenIndex(log.view.index()));
+                .setAuthor(Author.newBuilder()
+                        .setUser(user)
+                        .setIsOperator(action.startsWith("user ")
+                                || Set.of("recover", "note").contains(action))
+                        .setAction(action)
+                        .setSeenIndex(log.view.index()));
     }
 
     private Command.Builder addUser(String name, UserChange.Add.Builder add) {

@@ -16,6 +16,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
  */
 final class SharedLoads<K, V> {
     private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
+    private static final Duration BETWEEN_CHECKS = Duration.ofMillis(500);
 
     private final LoadingCache<K, Semaphore> turns =
             CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(1)));
@@ -33,9 +34,12 @@ final class SharedLoads<K, V> {
                 .build();
     }
 
-    V get(K key, Supplier<V> load) {
+    /** @param check runs now and then while another's load is waited for, and may throw */
+    V get(K key, Supplier<V> load, Runnable check) {
         Semaphore turn = turns.getUnchecked(key);
-        InterruptibleWaits.acquire(turn, 1);
+        while (!InterruptibleWaits.tryAcquire(turn, BETWEEN_CHECKS)) {
+            check.run();
+        }
         try {
             V value = loaded.getIfPresent(key);
             if (value == null) {

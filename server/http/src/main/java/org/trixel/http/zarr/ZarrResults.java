@@ -1,7 +1,6 @@
 package org.trixel.http.zarr;
 
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.BlockProto;
 import org.trixel.protocol.v1.ChunkSet;
@@ -26,7 +26,7 @@ import org.trixel.protocol.v1.ResultFrame;
 /**
  * Serves the results of jobs as stores of Zarr version 2, which both xarray and GDAL read. It is a client of its own
  * node's {@code Fetch}, and asks only for the chunks that a reader wants. Readers fetch each variable apart, so it keeps
- * those chunks for a while, packed. Every read checks afresh that its caller may still fetch the job. Thread-safe.
+ * those chunks for a while, packed. Every read checks its caller first, while it waits, and last. Thread-safe.
  */
 public final class ZarrResults {
     /** The most heap that making and sending one object takes: its values, their bytes, and those compressed. */
@@ -64,18 +64,21 @@ public final class ZarrResults {
      * Waits until an object of a job's store can be made, and returns what makes it. So no memory need be set aside
      * while a job is waited for. The object is empty only for metadata, since readers take an absent chunk for missing
      * values.
+     *
+     * @param checkDelivery refuses a caller who may no longer be given the job's result
      */
-    public Supplier<Optional<byte[]>> prepare(JobId job, String key, Fetcher fetcher) {
-        Read read = new Read(job, fetcher);
+    public Supplier<Optional<byte[]>> prepare(
+            JobId job, String key, Fetcher fetcher, Consumer<JobRecord> checkDelivery) {
+        Read read = new Read(job, fetcher, checkDelivery);
         Matcher chunk = CHUNK_KEY.matcher(key);
         if (!chunk.matches()) {
             var _ = read.group();
-            return () -> read.group().metadata(key);
+            return () -> read.checked(read.group().metadata(key));
         }
         for (int source : read.group().sourcesOf(chunk.group(1), chunk.group(2))) {
             read.blocksOf(source, _ -> {});
         }
-        return () -> Optional.of(read.group().encode(chunk.group(1), chunk.group(2), read::blocksOf));
+        return () -> read.checked(Optional.of(read.group().encode(chunk.group(1), chunk.group(2), read::blocksOf)));
     }
 
     private static int bytesOf(BlockProto block) {
@@ -87,24 +90,32 @@ public final class ZarrResults {
         private final JobId job;
         private final Fetcher fetcher;
 
-        /** Names the job in the caches. Its id would not do, since another job may take that once it has expired. */
+        private final Runnable check;
         private final HashCode digest;
 
-        Read(JobId job, Fetcher fetcher) {
+        Read(JobId job, Fetcher fetcher, Consumer<JobRecord> checkDelivery) {
             this.job = job;
             this.fetcher = fetcher;
             fetcher.fetch(request().setOnly(ChunkSet.getDefaultInstance()).build(), _ -> {});
             JobRecord confirmed = records.apply(job)
                     .orElseThrow(() -> new TrixelException(ErrorCode.UNKNOWN_JOB, "Job '%s' has expired.", job));
-            digest = Hashing.sha256().hashBytes(confirmed.toByteArray());
+            digest = JobPlan.digestOf(confirmed);
+            JobRecord brief = confirmed.toBuilder().clearText().clearRegions().build();
+            check = () -> checkDelivery.accept(brief);
+        }
+
+        Optional<byte[]> checked(Optional<byte[]> object) {
+            check.run();
+            return object;
         }
 
         ZarrGroup group() {
-            return groups.get(digest, this::fetchGroup);
+            return groups.get(digest, this::fetchGroup, check);
         }
 
         void blocksOf(int chunk, Consumer<BlockProto> blocks) {
-            chunks.get(new ChunkKey(digest, chunk), () -> fetchChunk(chunk)).forEach(blocks);
+            chunks.get(new ChunkKey(digest, chunk), () -> fetchChunk(chunk), check)
+                    .forEach(blocks);
         }
 
         private ZarrGroup fetchGroup() {

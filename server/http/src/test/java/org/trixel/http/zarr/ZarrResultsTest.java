@@ -1,5 +1,6 @@
 package org.trixel.http.zarr;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,10 +24,18 @@ class ZarrResultsTest {
     private static final ResultLayout LAYOUT =
             new ResultLayout(List.of(), List.of(new ResultLayout.Entry("x", "max(a.b)", "", false, Double.NaN)), "", 1);
 
+    private boolean hasRight = true;
     private final JobId job = JobId.random();
     private final JobRecord.Builder record = JobRecord.newBuilder().setText("first");
     private final ZarrResults results =
             new ZarrResults(new ParentBudget(1 << 30, () -> 0), _ -> Optional.of(record.build()));
+
+    @Test
+    void aKeptChunkIsNotGivenToACallerWhoseRightHasGoneSinceItsFirstCheck() {
+        assertThat(readFromNodeWith(1)).isEqualTo(1);
+        hasRight = false;
+        assertThatThrownBy(this::readFromNodeWith).hasMessage("no right");
+    }
 
     @Test
     void aJobThatTakesAnExpiredIdGetsNoneOfItsChunks() {
@@ -55,7 +64,9 @@ class ZarrResultsTest {
                     block -> frames.accept(
                             ResultFrame.newBuilder().setBlock(block).build()));
         };
-        byte[] chunk = results.prepare(job, "x/0", node).get().orElseThrow();
+        byte[] chunk = results.prepare(job, "x/0", node, _ -> checkState(hasRight, "no right"))
+                .get()
+                .orElseThrow();
         return ByteBuffer.wrap(Zstd.decompress(chunk, Double.BYTES))
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .getDouble();

@@ -1,5 +1,6 @@
 package org.trixel.node.auth;
 
+import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.User;
@@ -45,12 +46,7 @@ public enum AccessRole {
                 new TrixelException(
                         ErrorCode.FORBIDDEN,
                         "This token has the role 'read', which changes no dataset. Ask the operator for one with the role 'write'.");
-            case OPERATOR ->
-                new TrixelException(
-                        ErrorCode.BAD_TOKEN,
-                        "Only an operator may do this, and the federation does not know this client as one. Nothing was"
-                                + " changed. Use the token of a user with that role, or TRIXEL_OPERATOR_TOKEN beside the"
-                                + " federation's own token, or ask the operator to do it.");
+            case OPERATOR -> UserTable.noOperator();
             case PEER ->
                 new TrixelException(ErrorCode.BAD_TOKEN, "Only the federation's own nodes may make this call.");
         };

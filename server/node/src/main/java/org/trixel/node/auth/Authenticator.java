@@ -1,13 +1,16 @@
 package org.trixel.node.auth;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.tables.UserTable;
+import org.trixel.catalog.v1.UserRecord;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.user.UserNames;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.User;
@@ -38,36 +41,39 @@ public final class Authenticator {
      *     node is too far behind to tell
      */
     public Principal.Client authenticate(String token, String operatorToken) {
-        Principal.Client client =
-                userNamed(AccessToken.matches(token, hashes.token()) ? UserNames.SHARED : nameOf(token));
-        return !operatorToken.isEmpty()
-                        && AccessToken.matches(operatorToken, hashes.operatorToken())
-                        && mayUseOperatorToken(client)
-                ? new Principal.Client(client.user(), User.Role.OPERATOR)
-                : client;
+        UserRecord record = AccessToken.matches(token, hashes.token())
+                ? catalog.access().users().require(UserNames.SHARED)
+                : recordOf(token);
+        return clientOf(
+                record.getUser().getName(),
+                record.getAddedAt(),
+                !operatorToken.isEmpty() && AccessToken.matches(operatorToken, hashes.operatorToken()));
     }
 
-    /** For a caller who is known in another way, as by a signed address. Refuses as {@link #authenticate} does. */
-    public Principal.Client userNamed(String name) {
-        return new Principal.Client(
-                name,
-                catalog.access()
-                        .users()
-                        .active(name, System.currentTimeMillis())
-                        .getRole());
+    /**
+     * For a caller who has shown a token earlier, as for a signed address. Refuses as {@link #authenticate} does.
+     *
+     * @param tokenIndex as in {@link Principal.Client}. Without it, the user must never have been renewed.
+     */
+    public Principal.Client userNamed(String name, OptionalLong tokenIndex) {
+        long onlyToken = catalog.access()
+                .users()
+                .named(name)
+                .filter(record -> record.getRenewedAt() == 0)
+                .map(UserRecord::getAddedAt)
+                .orElse(-1L);
+        return clientOf(name, tokenIndex.orElse(onlyToken), /* hasOperatorToken= */ false);
     }
 
-    /** Revoking {@code shared} revokes the operator's token too, except as the way back in if all operators have expired. */
-    private boolean mayUseOperatorToken(Principal.Client client) {
+    private Principal.Client clientOf(String name, long tokenIndex, boolean hasOperatorToken) {
         UserTable users = catalog.access().users();
-        return client.user().equals(UserNames.SHARED)
-                || (users.isSharedRevoked()
-                        && users.operatorsAt(System.currentTimeMillis())
-                                .findAny()
-                                .isEmpty());
+        long now = System.currentTimeMillis();
+        User.Role own = users.active(name, tokenIndex, now).getRole();
+        User.Role role = hasOperatorToken && users.mayUseOperatorToken(name, now) ? User.Role.OPERATOR : own;
+        return new Principal.Client(name, role, tokenIndex, now, new Stopwatch());
     }
 
-    private String nameOf(String text) {
+    private UserRecord recordOf(String text) {
         AccessToken token = AccessToken.tryParse(text)
                 .filter(parsed -> parsed.index() >= 0 && parsed.index() < MAX_INDEX)
                 .orElseThrow(AccessRole.CLIENT::refusal);
@@ -79,9 +85,7 @@ public final class Authenticator {
                 .users()
                 .withToken(sha256)
                 .filter(record -> record.getAddedAt() == token.index())
-                .orElseThrow(AccessRole.CLIENT::refusal)
-                .getUser()
-                .getName();
+                .orElseThrow(AccessRole.CLIENT::refusal);
     }
 
     private void awaitIndex(long index) {

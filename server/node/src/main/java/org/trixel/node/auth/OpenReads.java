@@ -11,8 +11,8 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Ends a long read when its caller loses the right to it. Each read is checked again only when the catalog has revoked a user,
- * changed a right or cancelled a job, so it needs no thread or timer of its own. Thread-safe.
+ * Ends a long read when its caller loses the right to it. A read is checked as it delivers, and while it waits, whenever the
+ * catalog has changed a user or a right, or cancelled a job. So it needs no thread or timer of its own. Thread-safe.
  */
 public final class OpenReads {
     private final Catalog catalog;
@@ -30,14 +30,16 @@ public final class OpenReads {
      * Runs a read on this thread, which is interrupted if the read must end. It then throws the refusal.
      *
      * @param alsoCheck may refuse to go on for a reason of its own
-     * @param work must pass each dataset to its argument before it reads it, which refuses one that the caller may not read
      */
-    public void run(Principal caller, Runnable alsoCheck, Consumer<Consumer<DatasetId>> work) {
+    public void run(Principal caller, Runnable alsoCheck, Consumer<Read> work) {
         Read read = new Read(caller, alsoCheck);
         begin(read);
         try {
             permissions.checkActive(caller);
-            work.accept(read::add);
+            work.accept(read);
+            end(read).ifPresent(refusal -> {
+                throw refusal;
+            });
         } catch (RuntimeException e) {
             throw end(read).orElseThrow(() -> e);
         } finally {
@@ -69,19 +71,20 @@ public final class OpenReads {
         return checkedAt == before ? List.of() : List.copyOf(open);
     }
 
-    private final class Read {
+    public final class Read {
         private final Principal caller;
         private final Runnable alsoCheck;
         private final Thread thread = Thread.currentThread();
         private final Set<DatasetId> datasets = new CopyOnWriteArraySet<>();
         private Optional<TrixelException> refusal = Optional.empty();
 
-        Read(Principal caller, Runnable alsoCheck) {
+        private Read(Principal caller, Runnable alsoCheck) {
             this.caller = caller;
             this.alsoCheck = alsoCheck;
         }
 
-        void add(DatasetId dataset) {
+        /** Must be given each dataset before it is read, and refuses one that the caller may not read. */
+        public void add(DatasetId dataset) {
             permissions.checkRead(caller, dataset);
             if (datasets.add(dataset)) {
                 // A change may have come in between, and not looked at this dataset.
@@ -89,7 +92,18 @@ public final class OpenReads {
             }
         }
 
-        void checkAgain() {
+        /** Must precede each part of the answer, on any thread. A failure ends the whole read. */
+        public void checkDelivery() {
+            try {
+                datasets.forEach(dataset -> permissions.checkDelivery(caller, dataset));
+            } catch (TrixelException e) {
+                TrixelException.throwIfInterrupted();
+                refuse(this, e);
+                throw e;
+            }
+        }
+
+        private void checkAgain() {
             try {
                 permissions.checkActive(caller);
                 datasets.forEach(dataset -> permissions.checkRead(caller, dataset));

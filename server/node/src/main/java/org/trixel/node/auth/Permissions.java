@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.util.List;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.tables.RightsTable;
+import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.v1.OwnerRecord;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.DatasetRights;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.User;
 
 /**
  * Says whether a caller may read or change a dataset, by this node's replica of the catalog. A check reads a row or two, and
@@ -19,11 +21,37 @@ import org.trixel.protocol.v1.JobRecord;
 public record Permissions(Catalog catalog) {
     private static final Duration CATCH_UP_TIME = Duration.ofSeconds(5);
 
-    /** For a caller that was authenticated a while ago. */
+    /** For how long a call under way may go on delivering restricted cells, after its node last heard from the catalog. */
+    private static final Duration LEASE = Duration.ofSeconds(4);
+
+    /** For a caller that was authenticated a while ago, or by a node that was behind. */
     public void checkActive(Principal caller) {
-        if (caller instanceof Principal.Client) {
-            var _ = catalog.access().users().active(caller.user(), System.currentTimeMillis());
+        if (caller instanceof Principal.Client client) {
+            UserTable users = catalog.access().users();
+            User user = users.active(client.user(), client.tokenIndex(), client.timeMillis());
+            if (client.role() != user.getRole() && !users.mayUseOperatorToken(client.user(), client.timeMillis())) {
+                throw UserTable.noOperator();
+            }
         }
+    }
+
+    /**
+     * The last check before anything of a dataset leaves for a client. For a restricted one, this node must know of every
+     * change that was acknowledged before the call began, or longer ago than the lease. If it cannot find out, this fails
+     * with {@code CATALOG_UNAVAILABLE}.
+     */
+    public void checkDelivery(Principal caller, DatasetId dataset) {
+        checkRead(caller, dataset);
+        if (caller instanceof Principal.Client client
+                && catalog.access().rights().isRestricted(dataset)) {
+            catalog.syncSince(client.age(), LEASE, CATCH_UP_TIME);
+            checkRead(caller, dataset);
+        }
+    }
+
+    /** Likewise, for a job's result or an export. */
+    public void checkDelivery(Principal caller, JobRecord job) {
+        job.getDatasetsList().forEach(dataset -> checkDelivery(caller, DatasetId.parse(dataset)));
     }
 
     /** @param dataset one that this node knows, or has known */

@@ -6,6 +6,7 @@ import org.trixel.catalog.state.Authorship;
 import org.trixel.catalog.v1.Author;
 import org.trixel.model.federation.Member;
 import org.trixel.model.user.UserNames;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.User;
 
 /**
@@ -21,8 +22,11 @@ public sealed interface Principal {
      * A program that showed a user's token.
      *
      * @param role the user's own, or that of an operator if the operator's token came with it
+     * @param tokenIndex that of the log entry which added the token
+     * @param timeMillis when the call began. A token that expires later is good for the rest of it.
+     * @param age of the call
      */
-    record Client(String user, User.Role role) implements Principal {
+    record Client(String user, User.Role role, long tokenIndex, long timeMillis, Stopwatch age) implements Principal {
         private static final int MAX_TARGET_LENGTH = 256;
 
         @Override
@@ -35,6 +39,7 @@ public sealed interface Principal {
             Author.Builder author = Author.newBuilder()
                     .setUser(user)
                     .setIsOperator(isOperator())
+                    .setTokenIndex(tokenIndex)
                     .setTimeMillis(System.currentTimeMillis())
                     .setAction(action)
                     .setTarget(Ascii.truncate(target, MAX_TARGET_LENGTH, "..."));

@@ -100,7 +100,7 @@ public final class DatasetLookup {
     public DatasetList.Builder describe(Principal caller, DescribeRequest request) {
         String nameOrEmpty = request.getDataset();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        if (!request.getMayBeStale() || !catalog.isReady()) {
+        if (!request.getMayBeStale() || nameOrEmpty.isEmpty() || !catalog.isReady()) {
             catalog.sync(timeout);
         }
         long snapshot =
@@ -111,7 +111,7 @@ public final class DatasetLookup {
         }
         if (!nameOrEmpty.isEmpty()) {
             Dataset dataset = require(nameOrEmpty, timeout);
-            permissions.afterCatchingUpIfRefused(() -> permissions.checkRead(caller, dataset.id()));
+            permissions.afterCatchingUpIfRefused(() -> permissions.checkDelivery(caller, dataset.id()));
             return page.addDatasets(describe(caller, dataset, snapshot, request));
         }
         List<Dataset> all = catalog.view().datasets();

@@ -159,7 +159,7 @@ public final class ExportService {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "A job has the id %s. Draw a new id for each export.", record.getId());
         }
-        permissions.afterCatchingUpIfRefused(() -> permissions.checkRead(caller, record));
+        permissions.afterCatchingUpIfRefused(() -> permissions.checkDelivery(caller, record));
         Dataset dataset = datasets.requireById(DatasetId.parse(record.getDatasets(0)), timeout);
         ExportPlan plan = new ExportPlan(catalog.view(), dataset, record.getSnapshot(), WindowWire.decode(window));
         if (isLarge(plan) && !mayWrite(caller, dataset)) {
@@ -222,7 +222,7 @@ public final class ExportService {
                                 .mayShowCells(source.tile(), plan.window().times(), plan.snapshot()))
                         .findFirst());
                 for (Excerpt excerpt : excerpts) {
-                    permissions.checkRead(caller, record);
+                    permissions.checkDelivery(caller, record);
                     client.accept(excerpt);
                 }
             }

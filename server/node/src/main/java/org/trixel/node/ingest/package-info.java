@@ -11,6 +11,7 @@
  *       give receipts.
  *   <li>{@link org.trixel.node.ingest.IngestCommitter} commits the manifest, with the receipts, to the catalog. Only
  *       then are the cells visible.
+ *   <li>{@link org.trixel.node.ingest.Acknowledgements} sees to it that the copies still exist when the client is told.
  * </ol>
  */
 package org.trixel.node.ingest;

@@ -16,6 +16,7 @@ import org.trixel.node.rpc.admission.RequestClass;
 public final class Route<Q> {
     private final AccessRole role;
     private RequestClass requestClass;
+    private boolean isChange;
     private Consumer<Q> check = _ -> {};
     private BiConsumer<Principal, Q> permission = (_, _) -> {};
     private Function<Q, String> action = _ -> "";
@@ -23,6 +24,7 @@ public final class Route<Q> {
 
     Route(AccessRole role) {
         this.role = role;
+        isChange = role == AccessRole.WRITER;
         requestClass = role == AccessRole.PEER ? RequestClass.PEER_CALL : RequestClass.COMMAND;
     }
 
@@ -38,7 +40,7 @@ public final class Route<Q> {
         return this;
     }
 
-    /** Has the handler run by {@link Principal#acting}, with a command's words and its first argument. */
+    /** Enters the handler's changes in the audit, with a command's words and its first argument. */
     public Route<Q> audited(String action, Function<Q, String> target) {
         return audited(_ -> action, target);
     }
@@ -47,7 +49,17 @@ public final class Route<Q> {
     public Route<Q> audited(Function<Q, String> action, Function<Q, String> target) {
         this.action = action;
         this.target = target;
+        return changing();
+    }
+
+    /** For a method whose reply reports a change. That is sent even to a caller who has been revoked since. */
+    public Route<Q> changing() {
+        isChange = true;
         return this;
+    }
+
+    boolean isChange() {
+        return isChange;
     }
 
     /** Replaces the default, which is {@link RequestClass#COMMAND} or {@link RequestClass#PEER_CALL}. */
@@ -73,18 +85,13 @@ public final class Route<Q> {
         }
     }
 
-    /** Checks a call's single request, and runs its handler. */
+    /** Checks a call's single request, and runs its handler. Whatever that writes to the catalog has the caller as its author. */
     void answer(Principal caller, Q request, Runnable handler) {
         check(request);
         permission.accept(caller, request);
-        String words = action.apply(request);
-        if (words.isEmpty()) {
+        var _ = caller.acting(action.apply(request), target.apply(request), () -> {
             handler.run();
-        } else {
-            var _ = caller.acting(words, target.apply(request), () -> {
-                handler.run();
-                return true;
-            });
-        }
+            return true;
+        });
     }
 }

@@ -30,6 +30,7 @@ public final class RpcRoutes {
 
     private volatile IntSupplier clientConnections = () -> 0;
 
+    private volatile Consumer<Principal> callerCheck = _ -> {};
     private volatile CallObserver observer = (_, _, _) -> {};
 
     /** Answers one request. It runs on its own thread, which is interrupted if the caller goes away. */
@@ -115,6 +116,11 @@ public final class RpcRoutes {
         routes.put(method.getFullMethodName(), new SingleRequest<>(plain.route(), amended));
     }
 
+    /** A handler may catch up with the catalog, and learn that its caller is revoked. So this precedes each reply of a read. */
+    public void checkCallersAgainBy(Consumer<Principal> check) {
+        callerCheck = check;
+    }
+
     public void observeCalls(CallObserver observer) {
         this.observer = observer;
     }
@@ -158,7 +164,13 @@ public final class RpcRoutes {
         SingleRequest<Q, R> single = singleRequest(method);
         observer.observe(method, () -> {
             single.route().role().check(caller);
-            single.route().answer(caller, request, () -> single.handler().handle(caller, request, replies));
+            Consumer<R> checked = single.route().isChange()
+                    ? replies
+                    : reply -> {
+                        callerCheck.accept(caller);
+                        replies.accept(reply);
+                    };
+            single.route().answer(caller, request, () -> single.handler().handle(caller, request, checked));
         });
     }
 

@@ -19,6 +19,7 @@ import org.trixel.node.auth.Authenticator;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.v1.User;
 import org.trixel.simulation.world.Host;
@@ -74,7 +75,8 @@ public final class Sockets {
         }
         Listener node = listeners.get(client.name());
         return node == null
-                ? new Principal.Client(UserNames.SHARED, User.Role.OPERATOR)
+                ? new Principal.Client(
+                        UserNames.SHARED, User.Role.OPERATOR, 0, System.currentTimeMillis(), new Stopwatch())
                 : new Principal.Peer(node.member());
     }
 

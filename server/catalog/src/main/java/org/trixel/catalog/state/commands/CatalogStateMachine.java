@@ -147,7 +147,7 @@ public final class CatalogStateMachine {
             case NOTE -> RequestIds.once(transition, command.getNote(), () -> 0);
             case CHANGE_TAG -> TagCommands.change(transition, command.getChangeTag());
             case CANCEL_JOB -> JobCommands.cancel(transition, new JobId(command.getCancelJob()));
-            case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), command.getConfirm());
+            case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), rights.permittedJobs());
             case CHANGE_RETENTION -> VersionHorizon.changeRetention(transition, command.getChangeRetention());
             case COLLECT ->
                 new GarbageCollection(transition).collect(datasets.byName().values());

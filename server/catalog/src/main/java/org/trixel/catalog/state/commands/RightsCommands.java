@@ -1,10 +1,15 @@
 package org.trixel.catalog.state.commands;
 
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.UUID;
+import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.JobListing;
+import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.RightsTable;
+import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.store.StoreKey;
@@ -16,7 +21,9 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 import org.trixel.model.user.UserNames;
+import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.RightsChange;
 import org.trixel.protocol.v1.User;
 
@@ -46,15 +53,90 @@ final class RightsCommands {
     }
 
     void checkAuthor() {
-        if (command.hasAuthor() && !command.hasJoin()) {
+        if (command.hasAuthor() && !isByAuthority()) {
             var _ = users.active(author.getUser(), author.getTimeMillis());
             if (users.require(author.getUser()).getRevivedAt() > Math.max(0, author.getSeenIndex())) {
                 throw new TrixelException(
                         ErrorCode.BAD_TOKEN, "The token had expired when this request was made. Repeat it.");
             }
         }
-        if (transition.hasUsers() && !author.getIsOperator()) {
+        if (!transition.hasUsers() || isByAuthority() || isOperator()) {
+            return;
+        }
+        if (derivesRights() && command.hasAuthor()) {
+            checkRole();
+        }
+        if (!isNodesOwnCancellation()) {
             datasetWritten().ifPresent(dataset -> rights.checkWrite(author.getUser(), dataset, author.getSeenIndex()));
+        }
+    }
+
+    /** It has shown a certificate, and is no user. */
+    private boolean isByAuthority() {
+        return command.hasJoin()
+                || (derivesRights() && command.hasNote() && author.getUser().equals(UserNames.AUTHORITY));
+    }
+
+    private boolean derivesRights() {
+        return transition.head().getFormat() >= AuthorRights.FIRST_FORMAT;
+    }
+
+    private boolean isOperator() {
+        return derivesRights() && command.hasAuthor()
+                ? new AuthorRights(author, users, rights).isOperator()
+                : author.getIsOperator();
+    }
+
+    private void checkRole() {
+        switch (NeededRight.of(command.getKindCase())) {
+            case OPERATOR -> throw UserTable.noOperator();
+            case WRITER -> {
+                if (users.require(author.getUser()).getUser().getRole() == User.Role.READ) {
+                    throw new TrixelException(
+                            ErrorCode.FORBIDDEN,
+                            "User '%s' has the role 'read', which changes no dataset.",
+                            author.getUser());
+                }
+            }
+            case OWN_JOB ->
+                JobTable.named(transition.store(), new JobId(command.getCancelJob()))
+                        .ifPresent(job -> JobListing.checkMayCancel(author.getUser(), job));
+            case NONE -> {}
+        }
+    }
+
+    /** That of a widening whose author has lost the right to finish it. */
+    private boolean isNodesOwnCancellation() {
+        Command.Widen widen = command.getBeginWidening();
+        return derivesRights()
+                && !command.hasAuthor()
+                && command.hasBeginWidening()
+                && datasets.current(DatasetId.parse(widen.getDataset()))
+                        .halo()
+                        .equals(ModelWire.decode(widen.getHalo()));
+    }
+
+    /** Leaves out the jobs that their authors may not run. */
+    Command.Confirm permittedJobs() {
+        return command.getConfirm().toBuilder()
+                .clearJobs()
+                .addAllJobs(command.getConfirm().getJobsList().stream()
+                        .filter(this::isPermitted)
+                        .toList())
+                .build();
+    }
+
+    private boolean isPermitted(Command.Job job) {
+        try {
+            if (job.hasAuthor()) {
+                new AuthorRights(job.getAuthor(), users, rights).checkMayRun(job.getRecord());
+            }
+            return true;
+        } catch (TrixelException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return false;
         }
     }
 
@@ -71,6 +153,11 @@ final class RightsCommands {
                         .map(Dataset::id);
             case BEGIN_WIDENING ->
                 Optional.of(DatasetId.parse(command.getBeginWidening().getDataset()));
+            case FINISH_WIDENING ->
+                derivesRights() && command.hasAuthor()
+                        ? Optional.of(
+                                DatasetId.parse(command.getFinishWidening().getDataset()))
+                        : Optional.empty();
             default -> Optional.empty();
         };
     }
@@ -104,8 +191,8 @@ final class RightsCommands {
 
     long change(RightsChange change) {
         return RequestIds.once(transition, change.getId(), () -> {
-            DatasetId dataset = datasets.named(change.getDataset()).id();
-            if (!author.getIsOperator()) {
+            DatasetId dataset = guarded(change.getDataset());
+            if (!isOperator()) {
                 rights.checkOwner(author.getUser(), dataset);
             }
             OwnerRecord.Builder owner = rights.ownerOf(dataset).toBuilder();
@@ -127,9 +214,22 @@ final class RightsCommands {
         });
     }
 
+    /** The rights to a dropped dataset still guard what was saved from it. It is named by {@link RightsTable#nameOfDropped}. */
+    private DatasetId guarded(String name) {
+        if (!derivesRights() || datasets.byName().containsKey(name)) {
+            return datasets.named(name).id();
+        }
+        return datasets.byName().values().stream()
+                .flatMap(saved -> new SaveTable(transition.store()).withInputs(saved.id()).stream())
+                .filter(input -> input.name().equals(name)
+                        || RightsTable.nameOfDropped(input).equals(name))
+                .max(Comparator.comparingInt(DatasetId::generation))
+                .orElseGet(() -> datasets.named(name).id());
+    }
+
     /** An owner who could do this could escape a quota, and use up another's. */
     private void transfer(OwnerRecord.Builder owner, String name) {
-        if (!author.getIsOperator()) {
+        if (!isOperator()) {
             throw new TrixelException(ErrorCode.FORBIDDEN, "Only an operator may give a dataset to another owner.");
         }
         User user = users.require(name).getUser();

@@ -8,6 +8,8 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.JobHomeRecord;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.user.UserNames;
 import org.trixel.protocol.v1.JobList;
@@ -26,6 +28,16 @@ public final class JobListing {
 
     public static String userOf(JobRecord job) {
         return job.getHasFormat7() ? UserNames.userOf(job.getUser()) : UserNames.SHARED;
+    }
+
+    /** For anyone but an operator. */
+    public static void checkMayCancel(String user, JobRecord job) {
+        if (!userOf(job).equals(user)) {
+            throw new TrixelException(
+                    ErrorCode.FORBIDDEN,
+                    "Job %s is another user's. Only they or an operator may cancel it.",
+                    job.getId());
+        }
     }
 
     /** @param index of a log entry from about when it was confirmed */

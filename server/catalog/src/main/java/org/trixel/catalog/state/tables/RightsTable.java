@@ -50,6 +50,11 @@ public record RightsTable(StoreReader store) {
         return new SaveTable(store).withInputs(dataset).stream().allMatch(each -> mayReadAlone(user, each));
     }
 
+    public boolean isRestricted(DatasetId dataset) {
+        return new SaveTable(store)
+                .withInputs(dataset).stream().anyMatch(each -> ownerOf(each).getIsRestricted());
+    }
+
     private boolean mayReadAlone(String user, DatasetId dataset) {
         OwnerRecord owner = ownerOf(dataset);
         return !owner.getIsRestricted()
@@ -96,6 +101,11 @@ public record RightsTable(StoreReader store) {
                     owner,
                     dataset.name());
         }
+    }
+
+    /** Names a dataset in a change of rights, even if its name has passed to another. */
+    public static String nameOfDropped(DatasetId dataset) {
+        return dataset.name() + "#" + dataset.generation();
     }
 
     private String remedy(String user, DatasetId dataset, String right) {

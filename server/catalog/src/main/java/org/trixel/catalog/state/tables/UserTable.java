@@ -91,6 +91,30 @@ public final class UserTable {
         return user;
     }
 
+    /** Likewise, and also a token that has been replaced. It is named by the index of the entry that added it. */
+    public User active(String name, long tokenIndex, long timeMillis) {
+        User user = active(name, timeMillis);
+        if (require(name).getAddedAt() != tokenIndex) {
+            throw new TrixelException(
+                    ErrorCode.BAD_TOKEN, "This token of user '%s' has been replaced. Use the new one.", name);
+        }
+        return user;
+    }
+
+    /** Revoking {@code shared} revokes the operator's token too, except as the way back in if all operators have expired. */
+    public boolean mayUseOperatorToken(String name, long timeMillis) {
+        return name.equals(UserNames.SHARED)
+                || (isSharedRevoked() && operatorsAt(timeMillis).findAny().isEmpty());
+    }
+
+    public static TrixelException noOperator() {
+        return new TrixelException(
+                ErrorCode.BAD_TOKEN,
+                "Only an operator may do this, and the federation does not know this client as one. Nothing was"
+                        + " changed. Use the token of a user with that role, or TRIXEL_OPERATOR_TOKEN beside the"
+                        + " federation's own token, or ask the operator to do it.");
+    }
+
     public static boolean hasExpired(User user, long timeMillis) {
         return user.hasExpiresMillis() && user.getExpiresMillis() <= timeMillis;
     }

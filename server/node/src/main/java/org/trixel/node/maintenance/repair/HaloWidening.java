@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.Authorship;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
@@ -88,10 +89,22 @@ public final class HaloWidening {
                     throw dataset.wideningCancelled();
                 }
                 backfillOrCancel(dataset, halo, replies, timeout);
-                catalog.finishWidening(dataset, halo, timeout);
+                finishOrCancel(dataset, halo, timeout);
             }
             return halo;
         });
+    }
+
+    /** A request that is refused must leave no wider halo pending. */
+    private void finishOrCancel(Dataset dataset, Halo halo, Duration timeout) {
+        try {
+            catalog.finishWidening(dataset, halo, timeout);
+        } catch (TrixelException e) {
+            if (e.code().isDenial()) {
+                var _ = Authorship.asNode(() -> catalog.beginWidening(dataset, dataset.halo(), timeout));
+            }
+            throw e;
+        }
     }
 
     /** Returns the number of cancelled widenings, with any that this one has replaced. */

@@ -75,6 +75,7 @@ public final class CoordinatorRole implements AutoCloseable {
                                 SubmitRequest::getId,
                                 _ -> CrashGuard.MAX_CRASH_AGE,
                                 (caller, request, replies) -> replies.accept(calls.submit(caller, request))))
+                .changing()
                 .limitedAs(RequestClass.JOB)
                 .checkedBy(JobRequests::check);
         routes.stream(
@@ -100,6 +101,7 @@ public final class CoordinatorRole implements AutoCloseable {
                 .limitedAs(RequestClass.SURVEY)
                 .checkedBy(JobRequests::check);
         routes.unaryFor(ClientsGrpc.getCancelJobMethod(), CLIENT, submitted::cancel)
+                .changing()
                 .checkedBy(JobRequests::check);
         routes.unary(PeersGrpc.getReportJobsMethod(), PEER, coordinator.states()::report);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);

@@ -39,9 +39,14 @@ record JobCalls(Catalog catalog, JobCoordinator coordinator, OpenReads reads) {
                         .build()
                 : request;
         JobId id = new JobId(request.hasSubmission() ? request.getSubmission().getId() : request.getJob());
-        reads.run(caller, () -> catalog.view().checkNotCancelled(id), checkRead -> {
-            try (Fetch fetch = new Fetch(request, checkRead, coordinator.states())) {
-                coordinator.fetch(signed, fetch, replies);
+        reads.run(caller, () -> catalog.view().checkNotCancelled(id), read -> {
+            try (Fetch fetch = new Fetch(request, read::add, coordinator.states())) {
+                coordinator.fetch(signed, fetch, frame -> {
+                    if (frame.hasBlock() || frame.hasLayout() || frame.hasTotal()) {
+                        read.checkDelivery();
+                    }
+                    replies.accept(frame);
+                });
                 fetch.succeeded();
             }
         });

@@ -1,13 +1,17 @@
 package org.trixel.node.query.coordinator;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.trixel.catalog.state.tables.JobListing;
-import org.trixel.model.result.JobId;
+import org.trixel.node.query.plan.JobPlan;
 import org.trixel.protocol.v1.JobList;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.JobStatesRequest;
@@ -28,6 +32,10 @@ final class JobStates {
 
     private final SequencedMap<String, JobList.Entry> endedDetached = new LinkedHashMap<>();
 
+    /** Of detached jobs, by their digests. Ids would not do, since they are free again once jobs have expired. */
+    private final Cache<HashCode, State> outcomes =
+            CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_ENDED).build();
+
     JobStates(LongSupplier logIndex) {
         this.logIndex = logIndex;
     }
@@ -35,10 +43,12 @@ final class JobStates {
     /** Some work on a job, which counts as running until this is closed. For one thread. */
     final class Work implements AutoCloseable {
         private final JobList.Entry job;
+        private final Optional<HashCode> digest;
         private State outcome = State.RUNNING;
 
-        private Work(JobList.Entry job) {
-            this.job = job;
+        private Work(JobRecord record) {
+            job = JobListing.entryOf(record, logIndex.getAsLong());
+            digest = Optional.of(record).filter(JobRecord::getDetached).map(JobPlan::digestOf);
         }
 
         /** Unless this is called, or with {@code RUNNING}, the work's end says nothing of the job. */
@@ -53,7 +63,7 @@ final class JobStates {
     }
 
     synchronized Work begin(JobRecord job) {
-        Work work = new Work(JobListing.entryOf(job, logIndex.getAsLong()));
+        Work work = new Work(job);
         running.add(work);
         return work;
     }
@@ -61,6 +71,7 @@ final class JobStates {
     private synchronized void end(Work work) {
         running.remove(work);
         if (work.outcome != State.RUNNING) {
+            work.digest.ifPresent(digest -> outcomes.put(digest, work.outcome));
             SequencedMap<String, JobList.Entry> ended = work.job.getDetached() ? endedDetached : endedRuns;
             ended.putLast(
                     work.job.getJob(),
@@ -72,11 +83,8 @@ final class JobStates {
     }
 
     /** Whether this node has seen all of a detached job computed. */
-    synchronized boolean isDone(JobId id) {
-        return endedDetached
-                        .getOrDefault(id.text(), JobList.Entry.getDefaultInstance())
-                        .getState()
-                == State.DONE;
+    synchronized boolean isDone(JobRecord job) {
+        return outcomes.getIfPresent(JobPlan.digestOf(job)) == State.DONE;
     }
 
     /** A job may be in it more than once. */

@@ -2,6 +2,7 @@ package org.trixel.node.query.coordinator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
+import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.Witnesses;
@@ -50,8 +52,11 @@ final class SubmittedJobs {
     /** Work that only questions have started ends this long after the last of them. */
     private static final Duration MAX_UNASKED = Duration.ofMinutes(10);
 
-    /** @param outcome {@code RUNNING} if the inquiry ended without one, so that the next question starts another */
-    private record Inquiry(CompletableFuture<JobStatus.State> outcome, IdleTimeout unasked) {
+    /**
+     * @param job its digest, since another job may take the id once this one has expired
+     * @param outcome {@code RUNNING} if the inquiry ended without one, so that the next question starts another
+     */
+    private record Inquiry(HashCode job, CompletableFuture<JobStatus.State> outcome, IdleTimeout unasked) {
         JobStatus.State state() {
             unasked.progressed();
             return outcome.getNow(JobStatus.State.RUNNING);
@@ -105,7 +110,7 @@ final class SubmittedJobs {
                 .count());
         return job -> {
             JobId id = new JobId(job.getJob());
-            return Optional.ofNullable(inquiries.getIfPresent(id))
+            return earlierInquiry(id)
                     .or(() -> job.getUser().equals(caller.user()) && underWay.getAndIncrement() < MAX_REVIVED
                             ? catalog.view().job(id).map(record -> inquiryInto(record, timeout))
                             : Optional.empty())
@@ -125,9 +130,9 @@ final class SubmittedJobs {
         catalog.requireFormat(UserTable.FIRST_FORMAT, "Cancelling a job", timeout);
         JobId id = new JobId(request.getJob());
         // It is not planned, since the job to be stopped may have taken all the memory for that.
-        if (!JobListing.userOf(plans.recordOf(id, timeout)).equals(caller.user()) && !caller.isOperator()) {
-            throw new TrixelException(
-                    ErrorCode.FORBIDDEN, "Job %s is another user's. Only they or an operator may cancel it.", id);
+        JobRecord job = plans.recordOf(id, timeout);
+        if (!caller.isOperator()) {
+            JobListing.checkMayCancel(caller.user(), job);
         }
         new Witnesses(survey.network(), catalog.view()).confirmDone(timeout, () -> {
             if (!catalog.view().isCancelled(id)) {
@@ -143,23 +148,35 @@ final class SubmittedJobs {
         JobId id = new JobId(job.getId());
         JobStatus.State state = catalog.view().isCancelled(id)
                 ? JobStatus.State.CANCELLED
-                : coordinator.states().isDone(id) ? JobStatus.State.DONE : ask(job, timeout);
+                : coordinator.states().isDone(job) ? JobStatus.State.DONE : ask(job, timeout);
         return JobStatus.newBuilder().setState(state).build();
     }
 
     private JobStatus.State ask(JobRecord job, Duration timeout) {
-        Inquiry earlier = inquiries.getIfPresent(new JobId(job.getId()));
-        return earlier != null
-                ? earlier.state()
+        Optional<Inquiry> earlier = earlierInquiry(new JobId(job.getId()));
+        return earlier.isPresent()
+                ? earlier.get().state()
                 : InterruptibleWaits.join(inquiryInto(job, timeout)
                         .outcome()
                         .copy()
                         .completeOnTimeout(JobStatus.State.RUNNING, FIRST_WAIT.toMillis(), TimeUnit.MILLISECONDS));
     }
 
+    /** Forgets one into an expired job of the same id. */
+    private Optional<Inquiry> earlierInquiry(JobId id) {
+        return Optional.ofNullable(inquiries
+                .asMap()
+                .computeIfPresent(
+                        id,
+                        (_, inquiry) ->
+                                catalog.view().job(id).map(JobPlan::digestOf).equals(Optional.of(inquiry.job()))
+                                        ? inquiry
+                                        : null));
+    }
+
     private Inquiry inquiryInto(JobRecord job, Duration timeout) {
         JobId id = new JobId(job.getId());
-        Inquiry fresh = new Inquiry(new CompletableFuture<>(), new IdleTimeout(MAX_UNASKED));
+        Inquiry fresh = new Inquiry(JobPlan.digestOf(job), new CompletableFuture<>(), new IdleTimeout(MAX_UNASKED));
         Inquiry earlier = inquiries.asMap().putIfAbsent(id, fresh);
         if (earlier != null) {
             return earlier;

@@ -58,14 +58,13 @@ final class AheadChunks {
      */
     Ahead computeOnce(MergeOrder order, String otherSite, Runnable onStart) {
         AtomicReference<MergeOutcome.@Nullable LacksTiles> lack = new AtomicReference<>();
-        Optional<ChunkResultCache.Chunk> kept =
-                results.computeOnce(order.plan().id(), order.plan().snapshot(), order.index(), file -> {
-                    onStart.run();
-                    compute(order.withoutWaiting(), otherSite, file).ifPresent(tiles -> {
-                        lack.set(tiles);
-                        throw tiles.cause().errorAfter(Duration.ZERO);
-                    });
-                });
+        Optional<ChunkResultCache.Chunk> kept = results.computeOnce(order.plan().reference(), order.index(), file -> {
+            onStart.run();
+            compute(order.withoutWaiting(), otherSite, file).ifPresent(tiles -> {
+                lack.set(tiles);
+                throw tiles.cause().errorAfter(Duration.ZERO);
+            });
+        });
         return new Ahead(kept, Optional.ofNullable(lack.get()));
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.FileOutputStream;
@@ -28,10 +29,11 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.model.result.JobId;
+import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.stage.StageStore;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.JobRecord;
 
 /**
  * A merger's disk cache of the finished chunks of submitted jobs, which wait there to be fetched. Concurrent requests
@@ -52,7 +54,7 @@ public final class ChunkResultCache {
     /** A chunk goes on being computed when its caller has gone, so callers' limits do not bound these. */
     private static final int MAX_UNFINISHED = 64;
 
-    private record Key(JobId job, long snapshot, int chunk) {}
+    private record Key(String job, HashCode digest, int chunk) {}
 
     private record Frame(int length, long checksum) {}
 
@@ -95,9 +97,9 @@ public final class ChunkResultCache {
     }
 
     /** Waits for the chunk, starting the work unless it is kept or under way. Empty if that failed, for any reason. */
-    Optional<Chunk> computeOnce(JobId job, long snapshot, int index, Consumer<Consumer<JobFrame>> work) {
-        return Optional.ofNullable(
-                InterruptibleWaits.join(chunks.get(new Key(job, snapshot, index), key -> write(key, work))));
+    Optional<Chunk> computeOnce(JobRecord job, int index, Consumer<Consumer<JobFrame>> work) {
+        return Optional.ofNullable(InterruptibleWaits.join(
+                chunks.get(new Key(job.getId(), JobPlan.digestOf(job), index), key -> write(key, work))));
     }
 
     private @Nullable Chunk write(Key key, Consumer<Consumer<JobFrame>> work) {

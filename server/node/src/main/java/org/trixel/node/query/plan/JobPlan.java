@@ -3,6 +3,8 @@ package org.trixel.node.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -260,7 +262,13 @@ public final class JobPlan {
                 : JobRecord.newBuilder()
                         .setId(record.getId())
                         .setSnapshot(record.getSnapshot())
+                        .setSha256(digestOf(record).toString())
                         .build();
+    }
+
+    /** Names a job in a cache. Its id would not do, since another job may take that once it has expired. */
+    public static HashCode digestOf(JobRecord record) {
+        return Hashing.sha256().hashBytes(record.toByteArray());
     }
 
     public Job job() {

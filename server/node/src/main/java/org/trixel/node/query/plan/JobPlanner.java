@@ -211,7 +211,7 @@ public final class JobPlanner {
     /** Returns the plan for a guess at a job's record. This node must have seen the snapshot. */
     public JobPlan of(Checked guess) {
         JobPlan plan = draft(guess);
-        // A large record's reference leaves out its text, so a guess would pass for the confirmed job of that id.
+        // A large record's reference leaves out its text, so peers could not plan a guess from it.
         return JobPlan.isSentWhole(guess.record()) ? smallPlans.get(guess.record(), _ -> plan) : plan;
     }
 
@@ -245,8 +245,9 @@ public final class JobPlanner {
         }
         JobPlan known = largePlans.get(reference);
         JobPlan plan = known != null ? known : ofId(new JobId(reference.getId()), PEER_WAIT);
-        if (plan.snapshot() != reference.getSnapshot()) {
-            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node knows the job at another snapshot.");
+        if (plan.snapshot() != reference.getSnapshot()
+                || !(reference.getSha256().isEmpty() || reference.equals(plan.reference()))) {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node knows another job under that id.");
         }
         return plan;
     }
