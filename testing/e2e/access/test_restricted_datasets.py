@@ -170,7 +170,7 @@ def test_the_rights_to_a_dropped_dataset_can_change_while_they_guard_a_saved_one
     owner.json("dataset", "revoke", "source#0", "guest")
     assert "restricted" in guest.call("dataset", "show", "product").failed()
     owner.json("dataset", "restrict", "source#0", off=True)
-    assert cluster.json("audit")["events"][-1]["action"] == "dataset restrict --off"
+    assert [event["off"] for event in cluster.json("audit")["events"][-2:]] == [False, True]
 
 
 def test_the_name_stays_visible_and_the_coverage_does_not(owner, guest, granted):

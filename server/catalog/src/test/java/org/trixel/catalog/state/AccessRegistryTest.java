@@ -19,6 +19,7 @@ import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.result.JobId;
+import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.AuditEvent;
 import org.trixel.protocol.v1.RightsChange;
 import org.trixel.protocol.v1.RightsChange.Right;
@@ -246,7 +247,11 @@ class AccessRegistryTest {
 
     private static Command.Builder empty(Command.KindCase kind, Command.Builder command) {
         var field = Command.getDescriptor().findFieldByNumber(kind.getNumber());
-        return command.setField(field, Command.getDefaultInstance().getField(field));
+        command.setField(field, Command.getDefaultInstance().getField(field));
+        if (command.hasCreate()) {
+            command.getCreateBuilder().setDataset(DatasetWire.encode(Samples.RAIN));
+        }
+        return command;
     }
 
     private List<String> actions() {

@@ -74,9 +74,7 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
 
     private static String wordsOf(RightsRequest request) {
         if (!request.getChange().hasGrant()) {
-            return request.getChange().hasNewOwner()
-                    ? "dataset transfer"
-                    : "dataset restrict" + (request.getChange().getRestricted() ? "" : " --off");
+            return request.getChange().hasNewOwner() ? "dataset transfer" : "dataset restrict";
         }
         return request.getChange().getGrant().getRight() == RightsChange.Right.NONE
                 ? "dataset revoke"

@@ -119,6 +119,7 @@ class AuthInterceptorTest {
                 .without(new Member("gone", "site", HOST, 2, 2));
         wanScheduler = new WanScheduler(() -> federation, self, Dialer.with(TlsContexts.forPeer(credentials)));
         catalog = new UnreplicatedCatalog(folder.resolve("users"), federation);
+        routes.checkCallersAgainBy(new Permissions(catalog)::checkActive);
         server = new GrpcServer(
                 HOST,
                 self,

@@ -36,6 +36,8 @@ class AuthoredCallsTest {
     void revokeTheCaller(@TempDir Path folder) {
         catalog = new UnreplicatedCatalog(
                 folder, new Federation(List.of(new Member("a1", "a", "127.0.0.1", 1, 2)), Tiling.DEFAULT));
+        // A real log's first entry is never a command.
+        catalog.jobs().cancel(JobId.random(), Duration.ZERO);
         routes.checkCallersAgainBy(new Permissions(catalog)::checkActive);
         UserChange.Builder change = UserChange.newBuilder().setName("gone");
         long token = catalog.access()

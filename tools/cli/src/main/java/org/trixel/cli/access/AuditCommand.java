@@ -10,14 +10,18 @@ import picocli.CommandLine.Command;
 /** {@code trixel audit}: lists who changed what, oldest first. */
 @Command(name = "audit", description = "Lists the last 100,000 changes, and who made them. For operators.")
 public final class AuditCommand extends ClientCommand {
-    record View(String time, String user, String action, String target) {
+    record View(String time, String user, String action, String target, boolean off) {
         static View of(AuditEvent event) {
             return new View(
-                    HumanFormat.time(event.getTimeMillis()), event.getUser(), event.getAction(), event.getTarget());
+                    HumanFormat.time(event.getTimeMillis()),
+                    event.getUser(),
+                    event.getAction(),
+                    event.getTarget(),
+                    event.getIsOff());
         }
 
         List<String> row() {
-            return List.of(time, user, action, target);
+            return List.of(time, user, off ? action + " --off" : action, target);
         }
     }
 

@@ -1,6 +1,7 @@
 package org.trixel.catalog.state.commands;
 
 import java.util.Optional;
+import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.Author;
@@ -27,14 +28,14 @@ final class AuditTrail {
         if (head.getVersion() != before.getVersion()) {
             Author author = command.hasAdvancePages() ? before.getInstallation().getAuthor() : command.getAuthor();
             addVersion(transition, author);
-            addEvent(transition, author);
+            addEvent(transition, author, command);
         } else if (command.hasCommitPages()) {
             // It takes effect with a later entry, which any node may propose.
             if (head.hasInstallation() && !before.hasInstallation()) {
                 head.getInstallationBuilder().setAuthor(command.getAuthor());
             }
         } else if (command.hasAuthor() && hasChanged(transition, before) && !isLaterStep(transition, command)) {
-            addEvent(transition, command.getAuthor());
+            addEvent(transition, command.getAuthor(), command);
         }
     }
 
@@ -65,11 +66,18 @@ final class AuditTrail {
         }
     }
 
-    private static void addEvent(StateTransition transition, Author author) {
+    private static void addEvent(StateTransition transition, Author author, Command command) {
         if (!author.getAction().isEmpty()) {
             long number = transition.head().getAuditEvents() + 1;
             transition.head().setAuditEvents(number);
-            transition.pendingWrites().put(CatalogTable.AUDIT.key.and(number), eventOf(author, number));
+            boolean isOff = transition.head().getFormat() >= AuthorRights.FIRST_FORMAT
+                    && command.getChangeRights().hasRestricted()
+                    && !command.getChangeRights().getRestricted();
+            transition
+                    .pendingWrites()
+                    .put(
+                            CatalogTable.AUDIT.key.and(number),
+                            eventOf(author, number).toBuilder().setIsOff(isOff).build());
             if (number > EVENTS_KEPT) {
                 transition.pendingWrites().remove(CatalogTable.AUDIT.key.and(number - EVENTS_KEPT));
             }
