@@ -94,6 +94,8 @@ class Recorder:
 
     def command(self, *arguments, **how):
         """Any command that neither writes cells nor reads them."""
+        if arguments[0] == "recover" and "tokens" not in how:
+            arguments = (*arguments, "--folder", self.lab.cluster)
         return self.note(**self._send(arguments[0], arguments, **how))
 
     def _write(self, op, arguments, how, **what):

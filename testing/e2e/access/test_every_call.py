@@ -19,10 +19,11 @@ LEAST_USER = {
     **dict.fromkeys(["AlterDataset", "Ingest", "CommitParts", "AbortParts", "Delete"], "writer"),
     **dict.fromkeys(["ChangeRights", "CancelJob"], "owner"),
     **dict.fromkeys(["ChangeUser", "ListUsers", "ReadAudit", "ChangeTag", "DropDataset", "Retain"], "operator"),
-    **dict.fromkeys(["Backup", "ReleaseBackups", "RecoverFrom", "RestoreDataset"], "operator"),
-    **dict.fromkeys(["ChangeMembers", "Recover", "FinalizeUpgrade"], "operator"),
+    **dict.fromkeys(["Backup", "ReleaseBackups", "RestoreDataset"], "operator"),
+    **dict.fromkeys(["ChangeMembers", "FinalizeUpgrade"], "operator"),
     **dict.fromkeys(["Compaction", "Healing", "SplitTiles", "SetSplitting"], "operator"),
 }
+FOR_NO_USER = ["Recover", "RecoverFrom"]
 NOT_FOR_THE_ROLE_READ = {"CreateDataset", "ListLanes", "Save"}
 REFUSALS = {"BAD_TOKEN", "FORBIDDEN"}
 
@@ -104,7 +105,7 @@ def bad_tokens(cluster, users):
 
 
 def test_every_call_has_a_row():
-    assert set(LEAST_USER) == {method.name for method in CALLS}
+    assert {*LEAST_USER, *FOR_NO_USER} == {method.name for method in CALLS}
 
 
 def test_a_bad_token_opens_no_call_even_beside_the_operators(cluster, bad_tokens):
@@ -128,6 +129,13 @@ def test_no_user_may_make_a_nodes_call(users):
     with users["operator"].bare() as bare:
         for method in peer.DESCRIPTOR.services_by_name["Peers"].methods:
             assert refusal(bare.channel.unary_stream(f"/trixel.v1.Peers/{method.name}"), b"")[0] == "BAD_TOKEN"
+
+
+@pytest.mark.parametrize("method", FOR_NO_USER)
+def test_no_token_is_enough_to_recover(cluster, users, requests, method):
+    for token in (users["operator"].token, cluster.env()["TRIXEL_TOKEN"]):
+        with BareClient(cluster, token=token) as bare:
+            assert outcome(bare, method, requests[method]()) == "BAD_TOKEN"
 
 
 @pytest.mark.parametrize("method", LEAST_USER)

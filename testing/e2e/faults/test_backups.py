@@ -36,7 +36,7 @@ def test_a_backup_brings_back_cells_that_were_since_replaced_split_and_collected
     before = mirror.run(MAIN_JOB)["snapshot_id"]
     assert cluster.json("backup", "-o", backup) == {"version": kept, "bytes": backup.stat().st_size}
     assert backup.stat().st_mode & 0o077 == 0
-    assert "has a leader" in cluster.call("recover", "--from", backup).failed()
+    assert "has a leader" in cluster.call("recover", "--folder", cluster.folder, "--from", backup).failed()
 
     lost = cluster.json("ingest", "rain", weather.rain(day=0))["version"]
     after = mirror.run(MAIN_JOB)["snapshot_id"]
@@ -46,7 +46,7 @@ def test_a_backup_brings_back_cells_that_were_since_replaced_split_and_collected
     eventually(lambda: cluster.json("retention")["oldest_version"] > lost, "those versions have expired")
 
     wipe_catalogs(cluster, *cluster.names())
-    recovered = cluster.json("recover", "--from", backup)
+    recovered = cluster.json("recover", "--folder", cluster.folder, "--from", backup)
     assert (recovered["version"], recovered["used_backup"], recovered["gone"]) == (kept, True, [])
     assert sorted(recovered["voters"]) == sorted(cluster.names())
     assert "revocations and restrictions" in recovered["warnings"][0]
@@ -61,7 +61,7 @@ def test_a_backup_brings_back_cells_that_were_since_replaced_split_and_collected
     # A survivor's catalog is later than the backup, and is kept.
     cluster.await_full_replication()
     wipe_catalogs(cluster, *cluster.names()[:2])
-    again = cluster.json("recover", "--from", backup)
+    again = cluster.json("recover", "--folder", cluster.folder, "--from", backup)
     assert (again["version"], again["used_backup"]) == (recovered["next_version"], False)
     mirror.check(MAIN_JOB)
 
@@ -83,9 +83,9 @@ def test_damaged_backups_are_refused_and_pieces_that_are_gone_are_named(start_fe
     middle = len(sound) // 2
     for content in (b"", sound[:middle], sound[:-1], sound[:middle] + bytes([sound[middle] ^ 1]) + sound[middle + 1 :]):
         bad.write_bytes(content)
-        assert str(bad) in cluster.call("recover", "--from", bad).failed()
+        assert str(bad) in cluster.call("recover", "--folder", cluster.folder, "--from", bad).failed()
 
-    gone = cluster.json("recover", "--from", backup)["gone"]
+    gone = cluster.json("recover", "--folder", cluster.folder, "--from", backup)["gone"]
     assert {each["dataset"] for each in gone} == {"rain"}
     cluster.call("run", mirror.write(MAIN_JOB), "-o", mirror.folder / "none.nc", timeout="2s").failed(3)
     mirror.ingest("rain", weather.rain(day=0))

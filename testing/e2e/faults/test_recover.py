@@ -43,14 +43,14 @@ def test_a_machine_and_then_a_site_and_two_more_are_lost(federation, weather):
     cluster.wipe(*replaced, absent)
     cluster.start(*replaced)
     assert "trixel recover" in cluster.call("submit", federation.write(MAIN_JOB), timeout="3s").failed(3)
-    user = {"TRIXEL_OPERATOR_TOKEN": ""}
-    assert "TRIXEL_OPERATOR_TOKEN" in cluster.call("recover", "--lost", early, absent, env=user).failed()
-    assert early in cluster.call("recover", "--lost", absent).failed()
+    assert "--folder" in cluster.call("recover", "--lost", early, absent).failed()
+    assert "--folder" in cluster.call("recover", "--folder", federation.folder, "--lost", early, absent).failed()
+    assert early in cluster.call("recover", "--folder", cluster.folder, "--lost", absent).failed()
 
-    recovered = cluster.json("recover", "--lost", early, absent, site=second)
+    recovered = cluster.json("recover", "--folder", cluster.folder, "--lost", early, absent, site=second)
     assert recovered["version"] == submitted["snapshot"]
     assert set(recovered["voters"]) == set(cluster.names()) - {early, absent}
-    assert "has a leader" in cluster.call("recover", "--lost", early, absent).failed()
+    assert "has a leader" in cluster.call("recover", "--folder", cluster.folder, "--lost", early, absent).failed()
     output = federation.folder / "submitted.nc"
     fetched = cluster.json("result", submitted["job"], "-o", output)
     federation.verify(fetched | {"job_file": federation.write(MAIN_JOB), "output": output})
@@ -70,7 +70,7 @@ def test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_alo
         survivor, returning, lost = cluster.names()
         cluster.await_full_replication()
         cluster.wipe(returning, lost)
-        cluster.json("recover", "--lost", returning, lost)
+        cluster.json("recover", "--folder", cluster.folder, "--lost", returning, lost)
         first_step = ["2016-01-01T00:00:00", "2016-01-01T01:00:00"]
         assert "short of seats" in cluster.call("delete", "rain", "--time", *first_step, timeout="2s").failed(3)
         mirror.check(total_of("rain"))
@@ -79,7 +79,7 @@ def test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_alo
         mirror.delete("rain", time=first_step)
         mirror.ingest("rain", write_globe(tmp_path / "later.nc", 10, [2]))
         cluster.wipe(survivor)
-        cluster.json("recover", "--lost", survivor, lost)
+        cluster.json("recover", "--folder", cluster.folder, "--lost", survivor, lost)
         mirror.check(total_of("rain"))
 
 
@@ -92,7 +92,7 @@ def test_jobs_and_changes_to_datasets_are_refused_or_survive_a_second_recovery(t
         survivor, returning, lost = cluster.names()
         cluster.await_full_replication()
         cluster.wipe(returning, lost)
-        cluster.json("recover", "--lost", returning, lost)
+        cluster.json("recover", "--folder", cluster.folder, "--lost", returning, lost)
         cluster.start(returning)
         mirror.ingest("rain", rain)
 
@@ -103,7 +103,7 @@ def test_jobs_and_changes_to_datasets_are_refused_or_survive_a_second_recovery(t
         mirror.check(total_of("rain"))
         cluster.wipe(survivor)
         cluster.start(returning)
-        cluster.json("recover", "--lost", survivor, lost)
+        cluster.json("recover", "--folder", cluster.folder, "--lost", survivor, lost)
 
         names = {dataset["name"] for dataset in cluster.json("dataset", "list")["datasets"]}
         assert drop.status != 0 or "old" not in names, names

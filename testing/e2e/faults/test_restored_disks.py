@@ -111,8 +111,8 @@ def test_a_federation_from_a_cold_backup_is_resumed_and_then_gives_no_version_tw
 
         trixel("cluster", "up", dir=cluster.folder).succeeded()
 
-        assert "--restored" in cluster.call("recover").failed()
-        recovered = cluster.json("recover", restored=True)
+        assert "--restored" in cluster.call("recover", "--folder", cluster.folder).failed()
+        recovered = cluster.json("recover", "--folder", cluster.folder, restored=True)
         assert recovered["version"] < forgotten < recovered["next_version"]
         mirror.check(MAIN_JOB)
 
@@ -130,7 +130,7 @@ def test_a_cluster_that_needs_a_recovery_is_left_running_and_then_refuses_the_lo
 
         assert "trixel recover" in trixel("cluster", "up", dir=cluster.folder).failed(3)
 
-        cluster.json("recover", restored=True)
+        cluster.json("recover", "--folder", cluster.folder, restored=True)
         mirror.ingest("rain", weather.rain(day=1))
         mirror.verify(mirror.run(MAIN_JOB, snapshot=kept["snapshot_id"]))
         assert "recovered" in cluster.call("submit", lost["job_file"], snapshot=lost["snapshot_id"]).failed()
@@ -153,7 +153,7 @@ def test_nodes_that_have_all_lost_the_catalog_keep_their_pieces_for_a_backup_of_
         shutil.rmtree(catalogs[last])
         (tmp_path / last).rename(catalogs[last])
         cluster.start(last)
-        cluster.json("recover", restored=True)
+        cluster.json("recover", "--folder", cluster.folder, restored=True)
         mirror.check(MAIN_JOB)
 
 

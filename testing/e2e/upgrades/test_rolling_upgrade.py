@@ -71,7 +71,7 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
             analysis = ["run", mirror.write(MAIN_JOB | {"group": {"time": "season"}}), "-o", tmp_path / "none.nc"]
             assert "finalize" in cluster.call(*analysis, node=others[0]).failed()
             assert "season" in cluster.call(*analysis, node=last).failed()
-            assert last in cluster.call("recover", restored=True, node=others[0]).failed()
+            assert last in cluster.call("recover", "--folder", cluster.folder, restored=True, node=others[0]).failed()
             mirror.load("meanwhile", weather.cloud(day=1), site=cluster.sites()[0])
             early_name = mirror.check(MAIN_JOB, snapshot=first["snapshot"], node=others[0])["snapshot_id"]
             cluster.wipe(last)

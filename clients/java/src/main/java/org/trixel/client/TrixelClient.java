@@ -87,6 +87,12 @@ public final class TrixelClient implements AutoCloseable {
 
     /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. */
     public static TrixelClient fromEnvironment(Duration timeout) {
+        return new TrixelClient(urlsFromEnvironment(), ClientTokens.fromEnvironment(System.getenv()), timeout)
+                .forUser(System.getenv().getOrDefault("TRIXEL_USER", System.getProperty("user.name")));
+    }
+
+    /** The nodes that {@code TRIXEL_URL} lists. */
+    public static List<String> urlsFromEnvironment() {
         List<String> urls = Splitter.on(',')
                 .trimResults()
                 .omitEmptyStrings()
@@ -97,8 +103,7 @@ public final class TrixelClient implements AutoCloseable {
                     "TRIXEL_URL is not set. Set it to one or more nodes, comma-separated; for a local cluster, run:"
                             + " eval \"$(./trixel cluster env --dir DIR)\"");
         }
-        return new TrixelClient(urls, ClientTokens.fromEnvironment(System.getenv()), timeout)
-                .forUser(System.getenv().getOrDefault("TRIXEL_USER", System.getProperty("user.name")));
+        return urls;
     }
 
     /** Whether every listed node answers now. Takes a few seconds at most. */
@@ -116,7 +121,8 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     /**
-     * Founds the catalog again after it has lost its majority for good. For an operator.
+     * Founds the catalog again after it has lost its majority for good. No token is enough: the client must have
+     * been made with the credentials of the certificate authority.
      *
      * @param lost the nodes, or whole sites, that do not answer and never will
      */

@@ -140,7 +140,7 @@ public final class LocalCluster {
                 ? Optional.empty()
                 : Optional.of(
                         "The nodes run, but have elected no leader: see 'trixel status'. If most have lost their catalog, run"
-                                + " 'trixel recover', and add --restored if they come from a backup.");
+                                + " 'trixel recover' with this cluster's --folder, and add --restored if they come from a backup.");
     }
 
     /** Starts a node unless it runs. Returns true when it serves, or false if it answers but the catalog is down. */

@@ -1,16 +1,21 @@
 package org.trixel.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.trixel.client.TrixelClient;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.user.UserNames;
 import org.trixel.node.NodeConfig;
+import org.trixel.protocol.rpc.ClientDialer;
 import org.trixel.protocol.security.CertificateAuthority;
 
 /** The folder that has a federation's authority and its nodes' configurations: from {@code trixel configure}, or a local cluster's. */
@@ -45,6 +50,15 @@ public record OperatorFolder(Path path) {
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Cannot renew the certificates in %s: %s", path, e)
                     .causedBy(e);
+        }
+    }
+
+    /** A client that may recover the catalog, and do nothing else. It shows the authority's key, and no token. */
+    public TrixelClient recoveryClient(List<String> urls, Duration timeout) {
+        try {
+            return new TrixelClient(urls, new ClientDialer(authority().credentialsAs(UserNames.AUTHORITY)), timeout);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -84,7 +84,7 @@ public final class Resumption {
                 .map(reply -> new TrixelException(
                         ErrorCode.BAD_ARGUMENT,
                         "Node %s does not resume: its catalog lacks %s, so it may have been restored from before they"
-                                + " joined. Start them. If they never joined, or are gone for good, run 'trixel recover --restored'.",
+                                + " joined. Start them. If they never joined, or are gone for good, run 'trixel recover --restored' with the same --folder.",
                         reply.getKey(),
                         String.join(", ", reply.getValue().getLackingList())));
     }

@@ -59,12 +59,18 @@ final class StartupMonitor {
 
     /** Whether nodes that have all answered come to have a leader. If not, most have probably lost their seats. */
     boolean awaitLeader(List<LocalNode> nodes) {
-        Predicate<ResumeReply> isLed =
-                reply -> reply.getReady() || !reply.getLeader().isEmpty();
         LocalNode first = nodes.getFirst();
+        BooleanSupplier anyKnowsLeader = () ->
+                resumeAll(nodes).stream().anyMatch(reply -> !reply.getLeader().isEmpty());
+        // A node stays ready after the catalog is lost, so that proves a leader only if it has just started.
+        Predicate<ResumeReply> isLed = reply -> !reply.getLeader().isEmpty()
+                || (reply.getReady()
+                        && (started.containsKey(first.name())
+                                || anyKnowsLeader.getAsBoolean()
+                                || isCatalogAvailableTo(first, List.of(first))));
         try (ResumeCall call = cluster.resumeCall(first)) {
             return await(first, LEADER_TIMEOUT, () -> call.send().filter(isLed).isPresent())
-                    || resumeAll(nodes).stream().anyMatch(isLed);
+                    || anyKnowsLeader.getAsBoolean();
         }
     }
 

@@ -1,9 +1,13 @@
 package org.trixel.protocol.security;
 
 import com.google.common.net.InetAddresses;
+import io.grpc.ChannelCredentials;
+import io.grpc.TlsChannelCredentials;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -128,6 +132,26 @@ public final class CertificateAuthority {
 
     public AccessToken newToken() {
         return AccessToken.random(PinnedTrust.fingerprint(certificate));
+    }
+
+    /**
+     * Credentials for this process's own calls, which prove to a node that it has the authority's key. Their key is never
+     * stored or sent, so a node that sees them cannot use them.
+     */
+    public ChannelCredentials credentialsAs(String name) throws IOException {
+        KeyPair keys = newKeys("EC", NODE_KEYS);
+        byte[] own = sign(
+                commonName(name),
+                keys.getPublic(),
+                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false)));
+        return TlsChannelCredentials.newBuilder()
+                .keyManager(
+                        new ByteArrayInputStream(pem("CERTIFICATE", own).getBytes(StandardCharsets.US_ASCII)),
+                        new ByteArrayInputStream(
+                                pem("PRIVATE KEY", keys.getPrivate().getEncoded())
+                                        .getBytes(StandardCharsets.US_ASCII)))
+                .trustManager(new PinnedTrust(PinnedTrust.fingerprint(certificate)))
+                .build();
     }
 
     /**

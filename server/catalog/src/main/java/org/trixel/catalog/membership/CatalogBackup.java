@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
@@ -23,6 +24,7 @@ import org.trixel.catalog.v1.StatePage;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.BackupPart;
@@ -104,22 +106,27 @@ public final class CatalogBackup {
         }
     }
 
-    private RecoverFromReply recoverFrom(Bootstrap bootstrap, StateCopy copy, RecoverRequest request)
+    private RecoverFromReply recoverFrom(Bootstrap bootstrap, StateCopy copy, RecoverRequest asked)
             throws IOException, InterruptedException {
         Head head = copy.finish();
+        Federation backedUp = copy.federation(node.seedMembers().initialMembers());
+        // A removal is signed only once it is complete, so such a node has nothing that the others lack.
+        RecoverRequest request =
+                asked.toBuilder().addAllLost(node.revocations().names()).build();
         if (!own().getRecovery().getRequest().equals(request.getId())) {
             recovery.checkHasNoLeader();
             LogEnd end = LogEnd.newBuilder()
                     .setTerm(head.getTerm())
                     .setIndex(head.getIndex())
                     .build();
-            Map<Member, Standing> answers = survey(bootstrap);
-            checkAllAccountedFor(answers.keySet(), request.getLostList());
+            Map<Member, Standing> answers = survey(bootstrap, backedUp);
+            checkAllAccountedFor(backedUp, answers.keySet(), request.getLostList());
             if (answers.values().stream().allMatch(answer -> SurvivingLogs.compare(answer.getEnd(), end) < 0)) {
                 install(bootstrap, copy);
             }
         }
         RecoverReply reply = recoverOnceAllHaveJoined(request);
+        awaitLaterMembers(Duration.ofMillis(request.getTimeoutMillis()));
         return RecoverFromReply.newBuilder()
                 .setRecovered(reply)
                 .setUsedBackup(own().getRecovery().getKeptTerm() == head.getTerm()
@@ -137,12 +144,14 @@ public final class CatalogBackup {
     }
 
     /** Before anything changes, since a silent node may have a later catalog than the backup. */
-    private void checkAllAccountedFor(Set<Member> answering, List<String> lost) {
-        RecoveryCoordinator.checkNoneSilent(node.known().stream()
-                .filter(member ->
-                        !answering.contains(member) && !lost.contains(member.name()) && !lost.contains(member.site()))
+    private void checkAllAccountedFor(Federation backedUp, Set<Member> answering, List<String> nodesOrSites) {
+        List<String> silent = knownWith(backedUp).stream()
+                .filter(member -> !answering.contains(member))
                 .map(Member::name)
-                .toList());
+                .toList();
+        Set<String> lost = recovery.namesOf(nodesOrSites, backedUp, silent);
+        RecoveryCoordinator.checkNoneSilent(
+                silent.stream().filter(name -> !lost.contains(name)).toList());
     }
 
     /** The bootstrap comes first, since a node that has a state without one stops. */
@@ -167,7 +176,8 @@ public final class CatalogBackup {
                 Thread.sleep(RETRY_PAUSE)) {
             try {
                 Set<Member> blank = Maps.filterValues(
-                                survey(own()), answer -> !answer.hasBootstrap() || answer.getApplied() < 0)
+                                survey(own(), node.federation()),
+                                answer -> !answer.hasBootstrap() || answer.getApplied() < 0)
                         .keySet();
                 if (!blank.isEmpty()) {
                     throw RecoveryCoordinator.unfinished("these nodes have yet to copy it: " + blank);
@@ -181,12 +191,30 @@ public final class CatalogBackup {
         }
     }
 
-    private Map<Member, Standing> survey(Bootstrap bootstrap) throws InterruptedException {
+    private Map<Member, Standing> survey(Bootstrap bootstrap, Federation federation) throws InterruptedException {
         return peers.survey(
-                node.known(),
+                knownWith(federation),
                 SurveyRequest.newBuilder()
                         .setOrigin(CatalogLineage.origin(bootstrap))
                         .build());
+    }
+
+    private List<Member> knownWith(Federation federation) {
+        return Stream.concat(node.known().stream(), federation.members().stream())
+                .distinct()
+                .filter(member -> !node.isRemoved(member) && !federation.hasLeft(member))
+                .toList();
+    }
+
+    /** Nodes that joined after the backup join again by themselves. Until then, nobody can ask them for their pieces. */
+    private void awaitLaterMembers(Duration timeout) throws InterruptedException {
+        Set<Member> answering = survey(own(), node.federation()).keySet();
+        var _ = node.replica()
+                .await(
+                        _ -> Stream.concat(answering.stream(), node.unknownCallers().stream())
+                                .allMatch(member -> node.isRemoved(member)
+                                        || node.replica().view().diskOf(member).isPresent()),
+                        timeout);
     }
 
     private Bootstrap own() {

@@ -130,7 +130,7 @@ public final class RecoveryCoordinator {
         long applied = node.replica().index();
         Map<Member, Standing> answers = surveyWithoutLeader(survey.build());
         checkWellInformed(own, request.getRestored() ? catchUpWith(answers.values()) : applied, answers.values());
-        Set<String> lost = namesOf(request.getLostList(), silentNodes(own, answers, Set.of()));
+        Set<String> lost = namesOf(request.getLostList(), node.federation(), silentNodes(own, answers, Set.of()));
         checkNoneSilent(silentNodes(own, answers, lost));
         if (mostAdvanced(answers.values()).getLeaversList().contains(node.self().name())) {
             // Whoever has that removal would refuse this node's recovery.
@@ -282,10 +282,9 @@ public final class RecoveryCoordinator {
                 .orElseThrow(() -> unfinished("no node that answers has any of the catalog's log"));
     }
 
-    /** @param silent may be named even if their keys are revoked, or only the log knows of them */
-    private Set<String> namesOf(List<String> nodesOrSites, List<String> silent) {
+    /** @param silent may be named even if only the log knows of them */
+    Set<String> namesOf(List<String> nodesOrSites, Federation federation, List<String> silent) {
         Set<String> names = new HashSet<>(nodesOrSites);
-        Federation federation = node.federation();
         for (String name : nodesOrSites) {
             List<String> named = Stream.of(node.known(), federation.members(), federation.formerMembers())
                     .flatMap(Collection::stream)
@@ -293,7 +292,7 @@ public final class RecoveryCoordinator {
                             member.name().equals(name) || member.site().equals(name))
                     .map(Member::name)
                     .toList();
-            if (named.isEmpty() && !silent.contains(name)) {
+            if (named.isEmpty() && !silent.contains(name) && !node.revocations().contains(name)) {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT,
                         "The federation has no node or site '%s'. 'trixel status' lists them.",

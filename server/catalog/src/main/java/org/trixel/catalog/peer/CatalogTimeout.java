@@ -29,6 +29,6 @@ public final class CatalogTimeout {
                 cause,
                 hasMoved
                         ? ""
-                        : " If most have lost their disks or are gone for good, an operator must run 'trixel recover'.");
+                        : " If most have lost their disks or are gone for good, an operator must run 'trixel recover --folder F'.");
     }
 }

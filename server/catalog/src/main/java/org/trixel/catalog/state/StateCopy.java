@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.MemberRegistryRecord;
 import org.trixel.catalog.v1.StatePage;
+import org.trixel.model.federation.Federation;
 
 /**
  * A state transfer in progress: a peer's whole store, received file by file. The files are gathered beside this node's
@@ -18,6 +21,8 @@ import org.trixel.catalog.v1.StatePage;
  */
 public final class StateCopy implements AutoCloseable {
     private final KeyValueStore.Replacement replacement;
+
+    private Optional<byte[]> members = Optional.empty();
 
     StateCopy(KeyValueStore store) {
         this.replacement = store.beginReplacement();
@@ -36,10 +41,19 @@ public final class StateCopy implements AutoCloseable {
 
     /** Checks the whole copy, and returns its head. */
     public Head finish() throws IOException {
-        List<Optional<byte[]>> rows = replacement.finish(CatalogTable.HEAD.key);
+        List<Optional<byte[]>> rows = replacement.finish(CatalogTable.HEAD.key, CatalogTable.MEMBERS.key);
+        members = rows.getLast();
         Head head = Head.parseFrom(rows.getFirst().orElseThrow(() -> new IOException("The copied state is empty")));
         StateFormat.check(head);
         return head;
+    }
+
+    /** The members that a finished copy has. */
+    public Federation federation(Federation initialMembers) {
+        return members.map(row -> MemberRegistry.decode(
+                                KeyValueStore.parse(row, MemberRegistryRecord.parser()), initialMembers.tiling())
+                        .federation())
+                .orElse(initialMembers);
     }
 
     void install() {

@@ -169,7 +169,7 @@ public final class RocksStore implements KeyValueStore {
         runWhileOpen(() -> database.syncWal());
     }
 
-    /** The tables of a checkpoint are links to the database's own, so it takes next to no time or room. */
+    /** The tables of a checkpoint are links to the database's own, so it takes next to no room. */
     @Override
     public void export(FileSink sink) throws IOException {
         try (StoreTransfer transfer = newTransfer()) {
@@ -178,6 +178,8 @@ public final class RocksStore implements KeyValueStore {
                     checkpoint.createCheckpoint(transfer.folder().toString());
                 }
             });
+            // A table that no read has met may have rotted, and a backup's receiver cannot tell.
+            var _ = whileOpen(() -> transfer.verify());
             transfer.send(sink);
         }
     }

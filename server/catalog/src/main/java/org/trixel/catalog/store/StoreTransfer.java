@@ -45,7 +45,7 @@ record StoreTransfer(Path folder) implements AutoCloseable {
         Files.write(Files.createDirectories(folder).resolve(file), part, CREATE, APPEND);
     }
 
-    /** Makes the files durable, and reads some rows. The sender has read no checksum, so all are checked here. */
+    /** Makes the files durable, checks them, and reads some rows. */
     List<Optional<byte[]>> finish(StoreKey... rows) throws IOException {
         for (Path file : MoreFiles.listFiles(folder)) {
             try (FileChannel written = FileChannel.open(file, WRITE)) {
@@ -53,6 +53,15 @@ record StoreTransfer(Path folder) implements AutoCloseable {
             }
         }
         DurableFile.syncFolder(folder);
+        try {
+            return verify(rows);
+        } catch (RocksDBException e) {
+            throw new IOException("The copy of the catalog is corrupt: " + e.getMessage(), e);
+        }
+    }
+
+    /** Checks every checksum, and reads some rows. */
+    List<Optional<byte[]>> verify(StoreKey... rows) throws RocksDBException {
         try (Options options = new Options().setMergeOperatorName(WriteCount.OPERATOR);
                 RocksDB database = RocksDB.openReadOnly(options, folder.toString())) {
             database.verifyChecksum();
@@ -62,8 +71,6 @@ record StoreTransfer(Path folder) implements AutoCloseable {
                 values.add(Optional.ofNullable(database.get(row.bytes())));
             }
             return values;
-        } catch (RocksDBException e) {
-            throw new IOException("The copy of the catalog is corrupt: " + e.getMessage(), e);
         }
     }
 

@@ -35,8 +35,6 @@ import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
-import org.trixel.protocol.v1.RecoverReply;
-import org.trixel.protocol.v1.RecoverRequest;
 
 /**
  * Builds the services that describe and administer the federation, and registers their RPCs: ping and status, changes
@@ -79,10 +77,6 @@ public final class AdminServices {
                 .audited(MembersService::wordsOf, request -> Iterables.getFirst(request.getNamesList(), ""))
                 .limitedAs(RequestClass.SURVEY)
                 .checkedBy(AdminRequests::check);
-        routes.unary(ClientsGrpc.getRecoverMethod(), OPERATOR, this::recover)
-                .audited("recover", _ -> "")
-                .limitedAs(RequestClass.SURVEY)
-                .checkedBy(AdminRequests::check);
         routes.unary(ClientsGrpc.getCreateDatasetMethod(), WRITER, this::createDataset)
                 .audited("dataset create", request -> request.getDataset().getName())
                 .limitedAs(RequestClass.LARGE_COMMAND)
@@ -90,7 +84,8 @@ public final class AdminServices {
         routes.unaryFor(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets)
                 .checkedBy(AdminRequests::check);
         new RetentionService(catalog, witnesses).route(routes);
-        new BackupService(catalog, new LossSurvey(network, catalog)).route(routes);
+        new BackupService(catalog).route(routes);
+        new RecoveryService(catalog, new LossSurvey(network, catalog)).route(routes);
         new UpgradeService(catalog).route(routes);
         new UsersService(catalog, witnesses).route(routes);
         new VersionsService(catalog, witnesses).route(routes);
@@ -111,12 +106,6 @@ public final class AdminServices {
                 .setPlaceInSite(Math.max(0, site.indexOf(network.self())))
                 .setLargeJobsWaiting(cpu.largeJobsUnderWay())
                 .build();
-    }
-
-    private RecoverReply recover(RecoverRequest request) {
-        RecoverReply reply = catalog.recover(request);
-        catalog.access().note(request.getId(), Duration.ofMillis(request.getTimeoutMillis()));
-        return reply;
     }
 
     private Empty createDataset(CreateRequest request) {

@@ -15,6 +15,8 @@ public enum AccessRole {
     WRITER,
     /** A user with that role, or with the operator's token. No node's certificate stands in for that. */
     OPERATOR,
+    /** Whoever has the key of the certificate authority. For calls that are made when nobody can say whether a token still holds. */
+    AUTHORITY,
     /** The federation's own nodes. */
     PEER;
 
@@ -23,6 +25,7 @@ public enum AccessRole {
             case CLIENT -> true;
             case WRITER -> !(caller instanceof Principal.Client client && client.role() == User.Role.READ);
             case OPERATOR -> caller.isOperator();
+            case AUTHORITY -> caller instanceof Principal.Authority;
             case PEER -> caller instanceof Principal.Peer;
         };
     }
@@ -51,6 +54,11 @@ public enum AccessRole {
                         "Only an operator may do this, and the federation does not know this client as one. Nothing was"
                                 + " changed. Use the token of a user with that role, or TRIXEL_OPERATOR_TOKEN beside the"
                                 + " federation's own token, or ask the operator to do it.");
+            case AUTHORITY ->
+                new TrixelException(
+                        ErrorCode.BAD_TOKEN,
+                        "No token is enough to recover the catalog. Nothing was changed. Run this release's 'trixel recover"
+                                + " --folder F', where F is the folder from 'trixel configure', or a local cluster's --dir.");
             case PEER ->
                 new TrixelException(ErrorCode.BAD_TOKEN, "Only the federation's own nodes may make this call.");
         };

@@ -21,12 +21,14 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.user.UserNames;
 import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.protocol.security.TlsContexts;
+import org.trixel.protocol.v1.ClientsGrpc;
 
 /**
  * Authenticates each incoming call and authorises it, before its request is read. A node is known by its TLS
- * certificate, and a client by its tokens. The resulting {@link
+ * certificate, as is the certificate authority, and a client by its tokens. The resulting {@link
  * Principal} must be admitted by the {@link AccessRole} that the method was routed with.
  */
 public final class AuthInterceptor implements ServerInterceptor {
@@ -64,6 +66,9 @@ public final class AuthInterceptor implements ServerInterceptor {
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Optional<String> name = nameOf(call.getAttributes());
+        if (name.equals(Optional.of(UserNames.AUTHORITY))) {
+            return authorise(() -> authorityCalling(call.getMethodDescriptor()), call, headers, next);
+        }
         return name.isEmpty()
                 ? authorise(() -> clientOf(headers), call, headers, next)
                 : admitNode(name.get(), call, headers, next);
@@ -105,6 +110,16 @@ public final class AuthInterceptor implements ServerInterceptor {
             return refuse(call, e);
         }
         return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);
+    }
+
+    private Principal authorityCalling(MethodDescriptor<?, ?> method) {
+        if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())
+                || (roles.apply(method) != AccessRole.AUTHORITY
+                        && !method.getFullMethodName()
+                                .equals(ClientsGrpc.getPingMethod().getFullMethodName()))) {
+            throw AccessRole.CLIENT.refusal();
+        }
+        return new Principal.Authority();
     }
 
     private Principal clientOf(Metadata headers) {

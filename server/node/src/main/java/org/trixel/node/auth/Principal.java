@@ -17,6 +17,9 @@ public sealed interface Principal {
     /** A member of the federation, known by its TLS certificate. A node that calls itself is its own peer. */
     record Peer(Member member) implements Principal {}
 
+    /** A program that has the key of the certificate authority. It is no user, and can only ping and recover. */
+    record Authority() implements Principal {}
+
     /**
      * A program that showed a user's token.
      *

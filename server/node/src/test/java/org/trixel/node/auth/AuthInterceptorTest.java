@@ -225,6 +225,9 @@ class AuthInterceptorTest {
         if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
             return PEER;
         }
+        if (Set.of("Recover", "RecoverFrom").contains(method.getBareMethodName())) {
+            return AccessRole.AUTHORITY;
+        }
         if (Set.of(
                         "ChangeTag",
                         "ChangeUser",
@@ -233,11 +236,9 @@ class AuthInterceptorTest {
                         "ChangeMembers",
                         "DropDataset",
                         "FinalizeUpgrade",
-                        "Recover",
                         "SplitTiles",
                         "Backup",
                         "ReleaseBackups",
-                        "RecoverFrom",
                         "RestoreDataset")
                 .contains(method.getBareMethodName())) {
             return OPERATOR;
@@ -286,6 +287,17 @@ class AuthInterceptorTest {
         assertThat(methodsThatAdmit(withOperatorToken(token, otherToken))).isEqualTo(methodsFor(CLIENT, WRITER));
         assertThat(methodsThatAdmit(withOperatorToken(operatorToken, operatorToken)))
                 .isEmpty();
+    }
+
+    @Test
+    void theAuthoritysKeyOpensRecoveryAndNothingElse() throws IOException {
+        try (NodeConnection caller = new NodeConnection(
+                "self", HOST, self.port(), Dialer.with(authority.credentialsAs(UserNames.AUTHORITY)), () -> {})) {
+            assertThat(allMethods()
+                            .filter(method -> !refuses(method, caller, ErrorCode.BAD_TOKEN))
+                            .map(MethodDescriptor::getBareMethodName))
+                    .containsExactlyInAnyOrder("Ping", "Recover", "RecoverFrom");
+        }
     }
 
     private static ChannelCredentials withOperatorToken(AccessToken token, AccessToken operatorToken) {

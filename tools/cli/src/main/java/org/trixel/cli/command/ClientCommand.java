@@ -31,6 +31,10 @@ public abstract class ClientCommand extends AnsweringCommand {
         if (timeout.isZero()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--timeout must be longer than 0s.");
         }
+        return newClient();
+    }
+
+    protected TrixelClient newClient() {
         return context().connect(timeout);
     }
 

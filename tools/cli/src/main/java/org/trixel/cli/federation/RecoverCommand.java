@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.OperatorFolder;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.RecoverFromReply;
@@ -24,6 +26,14 @@ import picocli.CommandLine.Option;
             "It keeps the most advanced log of any node that answers, so first start all that you can."
         })
 public final class RecoverCommand extends ClientCommand {
+    @Option(
+            names = "--folder",
+            paramLabel = "F",
+            required = true,
+            description =
+                    "The folder from `configure`, or a local cluster's --dir. It has the keys; no token is enough.")
+    Path folder;
+
     @Option(
             names = "--lost",
             paramLabel = "NAME",
@@ -78,6 +88,11 @@ public final class RecoverCommand extends ClientCommand {
             List<String> warnings) {}
 
     @Override
+    protected TrixelClient newClient() {
+        return new OperatorFolder(folder).recoveryClient(TrixelClient.urlsFromEnvironment(), timeout());
+    }
+
+    @Override
     public void run() {
         if (backup.isPresent()) {
             recoverFrom(backup.get());
@@ -110,6 +125,10 @@ public final class RecoverCommand extends ClientCommand {
                     "No node that answers has these pieces, so jobs that need them will fail. Ingest their cells again:"
                             + gone.stream().map(Gone::describe).collect(Collectors.joining())
                             + (outcome.getHasMoreLosses() ? "\n  and more" : ""));
+        }
+        if (!gone.isEmpty() && !outcome.getUsedBackup()) {
+            warnings.add(
+                    "To go back to the backup instead, stop every node, move its folder 'catalog' away, start it, and repeat this.");
         }
         warnings.forEach(terminal()::note);
         terminal()

@@ -46,7 +46,11 @@ final class RightsCommands {
     }
 
     void checkAuthor() {
-        if (command.hasAuthor() && !command.hasJoin()) {
+        boolean isAuthoritys = command.hasJoin()
+                || (command.hasNote()
+                        && author.getUser().equals(UserNames.AUTHORITY)
+                        && transition.head().getFormat() >= 8);
+        if (command.hasAuthor() && !isAuthoritys) {
             var _ = users.active(author.getUser(), author.getTimeMillis());
             if (users.require(author.getUser()).getRevivedAt() > Math.max(0, author.getSeenIndex())) {
                 throw new TrixelException(

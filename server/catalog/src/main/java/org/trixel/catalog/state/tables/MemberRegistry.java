@@ -57,7 +57,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
         return new MemberSettings(record.getWeight(), record.getDraining(), record.getAbsent());
     }
 
-    private static MemberRegistry decode(MemberRegistryRecord record, Tiling tiling) {
+    public static MemberRegistry decode(MemberRegistryRecord record, Tiling tiling) {
         Map<String, MemberSettings> settings = record.getMembersList().stream()
                 .filter(member -> !settingsOf(member).equals(MemberSettings.DEFAULT))
                 .collect(Collectors.toUnmodifiableMap(MemberRecord::getName, MemberRegistry::settingsOf));

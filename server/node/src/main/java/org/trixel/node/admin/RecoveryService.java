@@ -1,0 +1,75 @@
+package org.trixel.node.admin;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.Authorship;
+import org.trixel.catalog.v1.Author;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.user.UserNames;
+import org.trixel.node.auth.AccessRole;
+import org.trixel.node.rpc.DuplexStream;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.admission.RequestClass;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.RecoverFromReply;
+import org.trixel.protocol.v1.RecoverFromRequest;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
+
+/** Serves {@code trixel recover}. No catalog has a say in who may call it, since this node's may be stale or empty. */
+record RecoveryService(Catalog catalog, LossSurvey losses) {
+    private static final Duration MAX_UPLOAD_STALL = Duration.ofMinutes(1);
+
+    void route(RpcRoutes routes) {
+        routes.unary(ClientsGrpc.getRecoverMethod(), AccessRole.AUTHORITY, this::recover)
+                .limitedAs(RequestClass.SURVEY)
+                .checkedBy(AdminRequests::check);
+        routes.duplex(ClientsGrpc.getRecoverFromMethod(), AccessRole.AUTHORITY, (_, stream) -> recoverFrom(stream))
+                .limitedAs(RequestClass.LARGE_COMMAND)
+                .checkedBy(request -> {
+                    if (!request.hasPart()) {
+                        AdminRequests.check(request.getRequest());
+                    }
+                });
+    }
+
+    private RecoverReply recover(RecoverRequest request) {
+        RecoverReply reply = catalog.recover(request);
+        audit(request);
+        return reply;
+    }
+
+    private void recoverFrom(DuplexStream<RecoverFromRequest, RecoverFromReply> stream) {
+        AtomicReference<RecoverRequest> request = new AtomicReference<>(RecoverRequest.getDefaultInstance());
+        RecoverFromReply reply = catalog.recoverFrom(() -> {
+            RecoverFromRequest next = stream.poll(MAX_UPLOAD_STALL)
+                    .orElseThrow(() -> new TrixelException(
+                            ErrorCode.CANCELLED, "The backup stopped arriving. Nothing was changed."));
+            request.set(next.getRequest());
+            return next;
+        });
+        RecoverRequest asked = Objects.requireNonNull(request.get());
+        audit(asked);
+        stream.reply(losses.addTo(reply, Duration.ofMillis(asked.getTimeoutMillis())));
+    }
+
+    /** Before format 8 a note's author must be a user, so there is none if {@code shared} is revoked. */
+    private void audit(RecoverRequest request) {
+        boolean knowsAuthority = catalog.view().format() >= 8;
+        if (!knowsAuthority && catalog.access().users().isSharedRevoked()) {
+            return;
+        }
+        Author author = Author.newBuilder()
+                .setUser(knowsAuthority ? UserNames.AUTHORITY : UserNames.SHARED)
+                .setTimeMillis(System.currentTimeMillis())
+                .setAction("recover")
+                .build();
+        var _ = Authorship.as(author, () -> {
+            catalog.access().note(request.getId(), Duration.ofMillis(request.getTimeoutMillis()));
+            return true;
+        });
+    }
+}
