@@ -81,7 +81,7 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, 
             operators.settle()
         workload.audit(every_node_is_up=recovered)
         if recovered and restorer:
-            restorer.recover(injector.lose_every_catalog)
+            restorer.recover(injector.lose_every_catalog, cluster.folder)
         if recovered and mode == "collecting":
             operators.drop_everything()
         elif recovered:

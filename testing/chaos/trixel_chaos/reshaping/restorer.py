@@ -1,6 +1,7 @@
 """Drops and restores a dataset over and over, and at last takes the whole federation back to a backup."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 from ..history import version_of
 from ..workload import Workload, data, jobs
@@ -25,11 +26,11 @@ class Restorer:
             while is_known and not self.stopping.is_set():
                 is_known = self._drop_and_restore(dataset)
 
-    def recover(self, lose_every_catalog: Callable) -> None:
+    def recover(self, lose_every_catalog: Callable, folder: Path) -> None:
         """From the first backup, since the most has been compacted, split and moved after that one."""
         for backup in self.backups[:1]:
             with lose_every_catalog():
-                done = self.client.call("recover", "--from", backup["file"], backed_up=version_of(backup))
+                done = self.client.call("recover", "--folder", folder, "--from", backup["file"], backed_up=version_of(backup))
             if done["status"] == 0 and self.workload.await_full_replication():
                 for dataset in self.client.shared.datasets:
                     self.client.run(jobs.census(dataset), version_of(backup))

@@ -67,7 +67,7 @@ public final class RpcFailures {
         if (causes.stream().anyMatch(PinnedTrust.ForeignAuthority.class::isInstance)) {
             return new TrixelException(
                     ErrorCode.BAD_TOKEN,
-                    "The node at %s belongs to another federation than the token. Check TRIXEL_URL and TRIXEL_TOKEN.",
+                    "The node at %s belongs to another federation than the token or key. Check TRIXEL_URL and TRIXEL_TOKEN, or --folder.",
                     node);
         }
         if (causes.stream()

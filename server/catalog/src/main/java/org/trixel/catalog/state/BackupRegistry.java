@@ -44,6 +44,16 @@ public final class BackupRegistry {
         return key -> BackupHolds.isHeld(store, map, node, ingest.serial(), key);
     }
 
+    /** Whether whichever node has a piece keeps it for a backup. */
+    public boolean isHeldOnAnyNode(IngestState.Committed ingest, PieceKey key) {
+        return BackupHolds.isHeldOnAnyNode(store, ingest.serial(), key);
+    }
+
+    /** Whether nodes may have held pieces, and can pass them on to each other. */
+    public boolean needRepair() {
+        return view.format() >= 8 && BackupHolds.areInUse(view.head());
+    }
+
     /** Changes whenever pieces of any batch may have ceased to be held. */
     public long placesReleased() {
         return view.head().getBackups().getPlacesReleased();

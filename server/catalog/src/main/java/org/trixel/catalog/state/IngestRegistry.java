@@ -193,6 +193,11 @@ public final class IngestRegistry {
         write(Command.newBuilder().setHandoff(handoff), timeout);
     }
 
+    /** Empty if the batch has been removed. */
+    public Optional<BatchRecord> batchOf(IngestState.Committed ingest, int number) {
+        return store.get(BatchTable.keyOf(ingest.serial(), number), BatchRecord.parser());
+    }
+
     /** Lists a node's copies of some of a batch's tiles as hinted, ahead of their arrival. */
     public void standIn(Member node, long serial, int batch, TileSetProto tiles, Duration timeout) {
         Command.StandIn.Builder standIn = Command.StandIn.newBuilder()

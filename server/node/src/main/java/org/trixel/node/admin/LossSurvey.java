@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +23,6 @@ import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
-import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
@@ -41,7 +39,7 @@ import org.trixel.protocol.v1.RecoverFromReply;
 
 /**
  * Finds the pieces that a recovered catalog names, and that no node has. Completeness proofs clear most slots at once.
- * Only for the others does it walk the batches, and ask the nodes that should have their pieces.
+ * Only for the others does it walk the batches, and ask every node for their pieces, which may have moved since the backup.
  */
 record LossSurvey(PeerNetwork network, Catalog catalog) {
     private static final int MAX_NAMED = 1000;
@@ -95,7 +93,6 @@ record LossSurvey(PeerNetwork network, Catalog catalog) {
     private Multiset<BatchId> gone(List<StoredBatch> batches, BitSet doubtful) {
         TileMap map = catalog.view().tileMap();
         Set<PieceKey> open = new HashSet<>();
-        Set<Member> nodes = new LinkedHashSet<>();
         GiveReceiptsRequest.Builder request = GiveReceiptsRequest.newBuilder();
         for (StoredBatch batch : batches) {
             Set<Tile> tiles = new HashSet<>();
@@ -106,12 +103,10 @@ record LossSurvey(PeerNetwork network, Catalog catalog) {
                         open.add(new PieceKey(batch.id(), leaf));
                         tiles.add(leaf);
                         tiles.addAll(map.lineage(leaf));
-                        nodes.addAll(map.holders(leaf));
-                        nodes.addAll(batch.handoffNodes(leaf));
                     });
             request.addBatchesBuilder().setId(ModelWire.encode(batch.id())).setTiles(TileSetWire.encode(tiles));
         }
-        network.askAll(nodes, PeersGrpc.getGiveReceiptsMethod(), request.build())
+        network.askAll(map.federation().members(), PeersGrpc.getGiveReceiptsMethod(), request.build())
                 .values()
                 .forEach(reply -> Streams.forEachPair(
                         batches.stream(),

@@ -17,11 +17,14 @@ import org.trixel.model.federation.MemberSettings;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.maintenance.rebalance.Rebalancer;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.CompletenessRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.MemberList;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.NodeStatus;
+import org.trixel.protocol.v1.PeersGrpc;
 
 /**
  * Serves {@code trixel member}: changes a node's weight, drains or resumes it, or removes it from the federation. Each
@@ -44,6 +47,7 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
             case LEAVE -> {
                 // Leaving is final, so a repeat needs no proofs.
                 if (!nodes.stream().allMatch(catalog.view().federation()::hasLeft)) {
+                    passOnHeldPieces(nodes);
                     CompletenessCollector.Findings findings =
                             collector.collect(catalog.view().federation().active());
                     memberWriter.leave(nodes, collector.ofLivingNodes(findings.set()), timeout);
@@ -65,6 +69,20 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
                                 node, NodeStatus.newBuilder().setUp(isUp(node))))
                         .toList())
                 .build();
+    }
+
+    /** The proofs say nothing of the pieces that only a backup needs. For a node that is down, the others pass on theirs. */
+    private void passOnHeldPieces(List<Member> leaving) {
+        if (catalog.backups().needRepair()) {
+            CompletenessRequest request = CompletenessRequest.newBuilder()
+                    .setLogIndex(catalog.view().index())
+                    .build();
+            TaskGroup.forEach(leaving, node -> {
+                if (!catalog.view().tileMap().slotsKept().containsKey(node) && isUp(node)) {
+                    var _ = network.call(node, PeersGrpc.getPassOnHeldMethod(), request);
+                }
+            });
+        }
     }
 
     /** The command that makes a request, for the audit. */

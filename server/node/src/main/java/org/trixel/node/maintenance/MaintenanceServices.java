@@ -17,6 +17,7 @@ import org.trixel.node.maintenance.compaction.Compactor;
 import org.trixel.node.maintenance.controller.MaintenanceController;
 import org.trixel.node.maintenance.gc.BulkIngestJanitor;
 import org.trixel.node.maintenance.gc.GarbageCollectionTrigger;
+import org.trixel.node.maintenance.gc.HeldPieceRepair;
 import org.trixel.node.maintenance.gc.ReceiptService;
 import org.trixel.node.maintenance.gc.SweepService;
 import org.trixel.node.maintenance.rebalance.AbsenceMonitor;
@@ -64,6 +65,7 @@ public final class MaintenanceServices implements AutoCloseable {
     private final RepairService repair;
     private final HaloWidening widening;
     private final SweepService sweeping;
+    private final HeldPieceRepair heldPieces;
     private final AbsenceMonitor absences;
     private final MaintenanceController controller;
     private final Compactor compactor;
@@ -95,6 +97,7 @@ public final class MaintenanceServices implements AutoCloseable {
         repair = new RepairService(network.self(), catalog, data.pieces(), removals, pieceFetcher, delay);
         widening = new HaloWidening(network, catalog, data.datasets(), repair);
         sweeping = new SweepService(network, catalog, data.store(), removals, sweepAfter, delay);
+        heldPieces = new HeldPieceRepair(network, catalog, data.store(), data.pieces());
         absences = new AbsenceMonitor(network, catalog);
         Rebalancer rebalancer = new Rebalancer(catalog, new CompletenessCollector(network, catalog));
         controller = new MaintenanceController(
@@ -119,6 +122,8 @@ public final class MaintenanceServices implements AutoCloseable {
     }
 
     private void routeRepair(RpcRoutes routes) {
+        routes.stream(PeersGrpc.getTakeHeldMethod(), PEER, forPeers(heldPieces::take));
+        routes.unary(PeersGrpc.getPassOnHeldMethod(), PEER, heldPieces::passOn);
         routes.stream(PeersGrpc.getCopyMethod(), PEER, forPeers(pieceFetcher::serve))
                 .limitedAs(RequestClass.MAINTENANCE);
         routes.unary(
@@ -230,6 +235,7 @@ public final class MaintenanceServices implements AutoCloseable {
     public void close() {
         controller.close();
         compactor.close();
+        heldPieces.close();
         sweeping.close();
         repair.close();
     }

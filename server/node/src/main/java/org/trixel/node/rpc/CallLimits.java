@@ -35,6 +35,8 @@ final class CallLimits {
             entry(PeersGrpc.getGiveReceiptsMethod(), Duration.ofSeconds(30)),
             entry(PeersGrpc.getStandInMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getEstimateSplitMethod(), Duration.ofMinutes(2)),
+            entry(PeersGrpc.getTakeHeldMethod(), Duration.ofMinutes(2)),
+            entry(PeersGrpc.getPassOnHeldMethod(), Duration.ofMinutes(10)),
             entry(PeersGrpc.getExtractMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getReadExcerptsMethod(), Duration.ofSeconds(30)),
             entry(PeersGrpc.getReadStageMethod(), Duration.ofMinutes(2)),

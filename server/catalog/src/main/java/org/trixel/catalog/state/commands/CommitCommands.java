@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BucketStatisticsTable;
 import org.trixel.catalog.state.tables.BulkIngestTable;
@@ -111,6 +112,7 @@ final class CommitCommands {
     /** For compaction: moves the sources' units to the compacted batch, and removes the sources. */
     static void replace(StateTransition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord compacted) {
         CommitCommands commitCommands = unlessLocked(transition, dataset);
+        BackupHolds.holdCompacted(transition, sources, compacted);
         for (BatchRecord source : sources) {
             BatchRemoval.remove(transition, source);
             commitCommands.count(source, -1);

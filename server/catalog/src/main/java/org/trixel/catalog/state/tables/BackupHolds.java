@@ -25,7 +25,7 @@ import org.trixel.protocol.ModelWire;
 /**
  * Keeps the pieces that a backup of the catalog names, where it names them, for 7 days by the log's clock. While a backup
  * is that recent, whatever would release pieces also leaves a <i>hold</i>: the removal of a batch, the move of a slot
- * from a node, and the split of a tile. Nodes do not sweep held pieces, but nobody repairs or moves them.
+ * from a node, and the split of a tile. Nodes do not sweep held pieces, and pass them on to their slots' holders.
  */
 public final class BackupHolds {
     public static final Duration KEPT = Duration.ofDays(7);
@@ -89,30 +89,56 @@ public final class BackupHolds {
 
     /** For a batch that is being removed. */
     public static void holdBatch(StateTransition transition, BatchRecord batch) {
-        if (batch.getSerial() <= throughSerial(transition.head())) {
-            hold(
-                    transition,
-                    keyOf(batch.getSerial(), batch.getId().getNumber()),
-                    ModelWire.decode(batch.getId()).ingest().toString());
+        if (hasBackedUpCells(transition, batch)) {
+            hold(transition, batch);
         }
+    }
+
+    /**
+     * For a compaction. A recovery keeps a survivor's catalog if it is later than the backup, however stale. That may name
+     * this batch in place of the backup's own, so it is held too.
+     */
+    public static void holdCompacted(StateTransition transition, List<BatchRecord> sources, BatchRecord compacted) {
+        if (transition.head().getFormat() >= 8
+                && sources.stream().anyMatch(source -> hasBackedUpCells(transition, source))) {
+            hold(transition, compacted);
+        }
+    }
+
+    private static boolean hasBackedUpCells(StateTransition transition, BatchRecord batch) {
+        return batch.getSerial() <= throughSerial(transition.head())
+                || (transition.head().getFormat() >= 8
+                        && areInUse(transition.head())
+                        && transition
+                                .store()
+                                .get(keyOf(batch.getSerial(), batch.getId().getNumber()), HoldRecord.parser())
+                                .isPresent());
+    }
+
+    private static void hold(StateTransition transition, BatchRecord batch) {
+        hold(
+                transition,
+                keyOf(batch.getSerial(), batch.getId().getNumber()),
+                Math.max(batch.getSerial(), throughSerial(transition.head())),
+                ModelWire.decode(batch.getId()).ingest().toString());
     }
 
     /** For a slot that is moving away from a node. */
     public static void holdSlot(StateTransition transition, Member node, int slot) {
-        hold(transition, keyOf(node, slot), "");
+        hold(transition, keyOf(node, slot), throughSerial(transition.head()), "");
     }
 
     /** For a tile whose children are taking its place. */
     public static void holdTile(StateTransition transition, Tile tile) {
-        hold(transition, keyOf(tile), "");
+        hold(transition, keyOf(tile), throughSerial(transition.head()), "");
     }
 
-    private static void hold(StateTransition transition, StoreKey key, String ingest) {
+    private static void hold(StateTransition transition, StoreKey key, long throughSerial, String ingest) {
         Head.Builder head = transition.head();
         long begun = head.getBackups().getBegunMillis();
         if (begun > lapsedThrough(head)) {
             HoldRecord.Builder hold =
-                    HoldRecord.newBuilder().setBegunMillis(begun).setThroughSerial(throughSerial(head));
+                    HoldRecord.newBuilder().setBegunMillis(begun).setThroughSerial(throughSerial);
             transition.pendingWrites().put(key, hold.build());
             transition
                     .pendingWrites()
@@ -124,10 +150,16 @@ public final class BackupHolds {
 
     /** Whether a node must keep a piece that the present catalog does not ask of it. */
     public static boolean isHeld(StoreReader store, TileMap map, Member node, long serial, PieceKey piece) {
-        return Stream.of(
-                        keyOf(serial, piece.batch().number()),
-                        keyOf(node, map.slotOf(piece.tile())),
-                        keyOf(piece.tile()))
+        return isHeldOnAnyNode(store, serial, piece) || anyHolds(store, serial, keyOf(node, map.slotOf(piece.tile())));
+    }
+
+    /** Whether its batch or its tile is held, so that whichever node has the piece keeps it. */
+    public static boolean isHeldOnAnyNode(StoreReader store, long serial, PieceKey piece) {
+        return anyHolds(store, serial, keyOf(serial, piece.batch().number()), keyOf(piece.tile()));
+    }
+
+    private static boolean anyHolds(StoreReader store, long serial, StoreKey... holds) {
+        return Stream.of(holds)
                 .flatMap(key -> store.get(key, HoldRecord.parser()).stream())
                 .anyMatch(hold -> serial <= hold.getThroughSerial());
     }

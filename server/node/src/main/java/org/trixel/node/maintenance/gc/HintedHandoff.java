@@ -39,7 +39,7 @@ import org.trixel.protocol.v1.Receipt;
  */
 final class HintedHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(HintedHandoff.class);
-    private static final int TILES_PER_ENTRY = 2048;
+    static final int TILES_PER_ENTRY = 2048;
 
     /**
      * As many as one tile can be split into. A hinted copy may have far more tiles, and each may have been split since.

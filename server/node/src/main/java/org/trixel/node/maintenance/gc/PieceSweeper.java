@@ -1,8 +1,10 @@
 package org.trixel.node.maintenance.gc;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +40,8 @@ import org.trixel.node.data.PieceRemovalGuard;
  *
  * <ul>
  *   <li>all pieces of an aborted ingest, and of a batch that was compacted away or collected;
- *   <li>a committed ingest's copies for which this node is neither a holder nor a handoff node;
+ *   <li>a committed ingest's copies for which this node is neither a holder nor a handoff node, once the holders
+ *       have shown enough copies of their own ({@link StrayPieces});
  *   <li>halo supplements of a halo that has since been widened further, or whose widening was cancelled.
  * </ul>
  *
@@ -58,7 +61,13 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     /** The limit on ingests marked as due, and on watched hinted copies. Beyond it, all ingests are checked instead. */
     static final int MAX_NOTED = 1 << 16;
 
+    /** On average. It bounds what holders are asked while one of them is down. */
+    private static final int JUDGED_AGAIN_A_SWEEP = 4096;
+
+    private static final int SWEEPS_BETWEEN_JUDGEMENTS = 5;
+
     private final Member self;
+    private final StrayPieces strayPieces;
     private final CatalogView catalog;
     private final IngestRegistry ingestRegistry;
     private final BackupRegistry backups;
@@ -69,6 +78,10 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private final Set<UUID> due = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean allAreDue = new AtomicBoolean(true);
 
+    /** The ingests with stray pieces that must be judged again, or more than {@link #MAX_NOTED} if all must be. */
+    private final Set<UUID> unsettled = new LinkedHashSet<>();
+
+    private long sweepsToNextJudgement;
     private Map<DatasetId, Halos> halos = Map.of();
     private TileMap map;
     private boolean hasCaughtUp;
@@ -81,6 +94,14 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
 
     /** A change that leaves the hash as it was only keeps pieces until all ingests are next checked. */
     private record WatchedHintedCopy(IngestState.Committed ingest, BatchId batch, int tilesHash) {}
+
+    /**
+     * A piece that the catalog does not ask of this node.
+     *
+     * @param isStray whether the catalog needs its cells all the same
+     * @param isHeld whether a backup needs it here
+     */
+    private record Unwanted(PieceKey key, boolean isStray, boolean isHeld) {}
 
     /** A dataset's usable and pending halos, and the count that tells them from the same two after a cancellation. */
     private record Halos(Halo usable, Halo pending, int cancelledWidenings) {
@@ -102,7 +123,9 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
             BackupRegistry backups,
             PieceStore store,
             PieceRemovalGuard removals,
-            LeaseMonitor leaseMonitor) {
+            LeaseMonitor leaseMonitor,
+            StrayPieces strayPieces) {
+        this.strayPieces = strayPieces;
         this.isReady = isReady;
         this.backups = backups;
         this.removals = removals;
@@ -139,11 +162,16 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         noteMap();
         noteHalos();
         noteBackups();
+        if (--sweepsToNextJudgement <= 0) {
+            unsettled.forEach(this::markDue);
+            unsettled.clear();
+            sweepsToNextJudgement = SWEEPS_BETWEEN_JUDGEMENTS;
+        }
         Stream<UUID> ingests = allAreDue.getAndSet(false) ? allIngests() : List.copyOf(due).stream();
-        List<PieceKey> unwanted = new ArrayList<>();
+        List<Unwanted> unwanted = new ArrayList<>();
         try {
-            ingests.forEach(ingest -> releasedOf(ingest).forEach(key -> {
-                if (unwanted.add(key) && unwanted.size() == REMOVED_AT_ONCE) {
+            ingests.forEach(ingest -> releasedOf(ingest).forEach(piece -> {
+                if (unwanted.add(piece) && unwanted.size() == REMOVED_AT_ONCE) {
                     remove(unwanted);
                 }
             }));
@@ -223,7 +251,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         return !Maps.difference(halos, now).entriesDiffering().isEmpty();
     }
 
-    private Stream<PieceKey> releasedOf(UUID ingest) {
+    private Stream<Unwanted> releasedOf(UUID ingest) {
         // First, so that a piece which arrives from now on makes it due again.
         due.remove(ingest);
         IngestState state = ingestRegistry.stateOf(ingest);
@@ -234,17 +262,27 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
             markDue(ingest);
             return Stream.empty();
         }
+        if (!(state instanceof IngestState.Committed committed)) {
+            return store.keysOf(ingest).map(key -> new Unwanted(key, /* isStray= */ false, /* isHeld= */ false));
+        }
+        Map<BatchId, Optional<DatasetId>> datasets = new HashMap<>();
+        Predicate<PieceKey> isSurplus = surplusOf(committed, datasets);
+        Predicate<PieceKey> isHeld = backups.heldAt(self, map, committed);
         return store.keysOf(ingest)
-                .filter(
-                        state instanceof IngestState.Committed committed
-                                ? surplusOf(committed)
-                                        .and(backups.heldAt(self, map, committed)
-                                                .negate())
-                                : _ -> true);
+                .<Unwanted>mapMulti((key, unwanted) -> {
+                    if (isSurplus.test(key)) {
+                        // A halo supplement can be gathered again.
+                        boolean isStray = datasets.getOrDefault(key.batch(), Optional.empty())
+                                        .isPresent()
+                                && key.supplement().equals(Halo.NONE);
+                        unwanted.accept(new Unwanted(key, isStray, isHeld.test(key)));
+                    }
+                })
+                .filter(piece -> piece.isStray() || !piece.isHeld());
     }
 
-    private Predicate<PieceKey> surplusOf(IngestState.Committed ingest) {
-        Map<BatchId, Optional<DatasetId>> datasets = new HashMap<>();
+    /** @param datasets gets the dataset of the batch that was tested last, which is empty if that has been removed */
+    private Predicate<PieceKey> surplusOf(IngestState.Committed ingest, Map<BatchId, Optional<DatasetId>> datasets) {
         Map<BatchId, Set<Tile>> hinted = new HashMap<>();
         Map<Integer, Boolean> placed = new HashMap<>();
         return key -> {
@@ -287,7 +325,37 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         return ingestRegistry.hintedTiles(self, ingest, batch.number());
     }
 
-    private void remove(List<PieceKey> keys) {
+    /** The one place where a node deletes pieces. */
+    private void remove(List<Unwanted> unwanted) {
+        List<PieceKey> strays =
+                unwanted.stream().filter(Unwanted::isStray).map(Unwanted::key).toList();
+        // These need not wait for other nodes, and a full disk may be waiting for them.
+        delete(unwanted.stream()
+                .filter(piece -> !piece.isStray())
+                .map(Unwanted::key)
+                .toList());
+        if (!strays.isEmpty()) {
+            Map<PieceKey, StrayPieces.Copies> copies = strayPieces.judge(map, strays);
+            List<PieceKey> proven = new ArrayList<>();
+            int open = 0;
+            for (Unwanted piece : Iterables.filter(unwanted, Unwanted::isStray)) {
+                StrayPieces.Copies its = copies.get(piece.key());
+                if (its == StrayPieces.Copies.ENOUGH && !piece.isHeld()) {
+                    proven.add(piece.key());
+                } else if (its == StrayPieces.Copies.NONE || !piece.isHeld()) {
+                    open++;
+                    if (unsettled.size() <= MAX_NOTED) {
+                        unsettled.add(piece.key().batch().ingest());
+                    }
+                }
+            }
+            sweepsToNextJudgement += open / JUDGED_AGAIN_A_SWEEP;
+            delete(proven);
+        }
+        unwanted.clear();
+    }
+
+    private void delete(List<PieceKey> keys) {
         if (keys.isEmpty()) {
             return;
         }
@@ -297,6 +365,5 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         } else {
             keys.forEach(key -> markDue(key.batch().ingest()));
         }
-        keys.clear();
     }
 }

@@ -19,7 +19,8 @@ import org.trixel.node.scheduler.PeriodicTask;
  * along with {@link LeaseMonitor}, which aborts abandoned ingests; {@link ReclaimDutyCycle} frees the space that they
  * took; and {@link HintedHandoff} releases hinted copies.
  *
- * <p>A piece is removed only after a catalog entry has released it, never on this node's own judgement or clock.
+ * <p>A piece is removed only after a catalog entry has released it, never on this node's own judgement or clock. If the
+ * catalog still needs its cells, their holders must also have shown enough copies.
  */
 public final class SweepService implements AutoCloseable {
     public static final Duration DEFAULT_SWEEP_AFTER = Duration.ofMinutes(10);
@@ -59,7 +60,9 @@ public final class SweepService implements AutoCloseable {
                 catalog.backups(),
                 store,
                 removals,
-                leaseMonitor);
+                leaseMonitor,
+                new StrayPieces(
+                        network.self(), catalog.view(), catalog.ingests(), new PieceCensus(network)::amongHolders));
         store.listen(sweeper);
         catalog.ingests().listen(sweeper);
         HintedHandoff hintedHandoff = new HintedHandoff(network, catalog.view(), catalog.ingests());

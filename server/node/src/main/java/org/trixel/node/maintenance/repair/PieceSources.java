@@ -36,7 +36,16 @@ record PieceSources(PeerNetwork network, TileMap map, Predicate<Tile> mayCross)
     @Override
     public Collection<Member> handoffNodes(ExpectedPiece expected) {
         Tile tile = expected.key().tile();
-        return reachable(tile, expected.batch().handoffNodes(tile).stream());
+        Stream<Member> listed = expected.batch().handoffNodes(tile).stream();
+        if (map.holders(tile).stream().allMatch(network::isSuspect) && !expected.isSupplement()) {
+            // After a recovery from a backup, the piece may lie on a node that took the slot over later.
+            listed = Stream.concat(
+                            listed,
+                            map.federation().membersAt(network.self().site()).stream()
+                                    .filter(node -> !node.equals(network.self())))
+                    .distinct();
+        }
+        return reachable(tile, listed);
     }
 
     private List<Member> reachable(Tile tile, Stream<Member> nodes) {

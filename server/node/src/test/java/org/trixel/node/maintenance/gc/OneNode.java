@@ -1,8 +1,10 @@
 package org.trixel.node.maintenance.gc;
 
+import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -59,6 +61,9 @@ final class OneNode implements AutoCloseable {
     final PieceStore store;
     final List<Member> holders;
     final Member outsider;
+
+    /** The holders that give a sweeper no receipts. */
+    List<Member> lacking = List.of();
 
     boolean catalogIsDown;
     boolean isReady = true;
@@ -159,7 +164,16 @@ final class OneNode implements AutoCloseable {
                 replica.backups((command, _) -> write(command.toBuilder())),
                 store,
                 new PieceRemovalGuard(replica.view()),
-                leaseMonitor);
+                leaseMonitor,
+                new StrayPieces(
+                        self,
+                        replica.view(),
+                        ingestRegistry,
+                        (_, keys) -> Maps.toMap(
+                                holders.stream()
+                                        .filter(holder -> !lacking.contains(holder))
+                                        .toList(),
+                                _ -> Set.copyOf(keys))));
         store.listen(sweeper);
         return sweeper;
     }

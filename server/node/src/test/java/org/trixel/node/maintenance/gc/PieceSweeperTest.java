@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +111,33 @@ class PieceSweeperTest {
         outsiders.sweep();
 
         assertThat(node.store.ingests()).containsExactly(ingest);
+    }
+
+    @Test
+    void aStrayCopyStaysUntilItsHoldersShowEnoughOfTheirOwn() {
+        node.commit(key, node.holders);
+        sweeper = node.newSweeper(node.outsider, leaseMonitor);
+        node.lacking = node.holders.subList(1, node.holders.size());
+        look(10);
+        assertThat(node.store.has(key)).isTrue();
+        assertThat(node.ingestRegistry.hintedCopiesOn(node.outsider, Optional.empty(), 9))
+                .isEmpty();
+
+        node.lacking = List.of();
+        look(10);
+        assertThat(node.store.has(key)).isFalse();
+    }
+
+    @Test
+    void aStrayCopyThatNoHolderHasIsListedForJobsAndRepair() {
+        node.commit(key, node.holders);
+        node.lacking = node.holders;
+        node.newSweeper(node.outsider, leaseMonitor).sweep();
+
+        assertThat(node.store.has(key)).isTrue();
+        assertThat(node.ingestRegistry.hintedCopiesOn(node.outsider, Optional.empty(), 9))
+                .singleElement()
+                .satisfies(copy -> assertThat(copy.tiles()).containsExactly(OneNode.TILE));
     }
 
     /** The entries that it has yet to replay may be those that made it a holder. */

@@ -1,0 +1,219 @@
+package org.trixel.node.maintenance.gc;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.IngestState;
+import org.trixel.disk.PieceStore;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.node.data.LocalPieces;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.PeriodicTask;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.CompletenessRequest;
+import org.trixel.protocol.v1.CopyRequest;
+import org.trixel.protocol.v1.CutProto;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/**
+ * Repair for the pieces that only a backup needs: those of removed batches and of split tiles. The catalog no longer lists
+ * them, so a node cannot know that it lacks one. Instead each node that has one sees to it that the holders of its slot
+ * do. It looks again whenever the tile map changes, or any node starts, fails or returns. Thread-safe.
+ */
+public final class HeldPieceRepair implements AutoCloseable {
+    private static final Duration PAUSE = Duration.ofSeconds(3);
+    private static final int REST_TO_PASS_RATIO = 3;
+    private static final int COPIED_AT_ONCE = 256;
+
+    /** No piece is cut for this, so any dataset that does not exist will do. */
+    private static final CutProto NO_CUT = CutProto.newBuilder()
+            .setDataset(new DatasetId("none", Integer.MAX_VALUE).toString())
+            .build();
+
+    private final PeerNetwork network;
+    private final Catalog catalog;
+    private final PieceStore store;
+    private final LocalPieces pieces;
+    private final PeriodicTask task;
+
+    /** Several nodes may offer the same piece at once. */
+    private final Semaphore taking = new Semaphore(1);
+
+    private final AtomicBoolean hasTaken = new AtomicBoolean();
+    private List<String> lastSeen = List.of();
+    private boolean isSettled = true;
+
+    /** What a pass found before it copied anything, from the worst to the best. */
+    private enum Finding {
+        BREAKS_COPY_RULE,
+        SOME_LACK,
+        ALL_HAVE
+    }
+
+    public HeldPieceRepair(PeerNetwork network, Catalog catalog, PieceStore store, LocalPieces pieces) {
+        this.network = network;
+        this.catalog = catalog;
+        this.store = store;
+        this.pieces = pieces;
+        task = new PeriodicTask("held-piece-repair", PAUSE, this::passIfDue);
+    }
+
+    /** Other sites are served only from the second pass on, since a node there may have the piece too. */
+    private void passIfDue() {
+        if (!catalog.isReady() || !catalog.backups().needRepair()) {
+            return;
+        }
+        CatalogView view = catalog.view();
+        List<String> seen = Stream.concat(
+                        Stream.of("map " + view.tileMap().index()),
+                        view.federation().members().stream()
+                                .map(node ->
+                                        view.diskOf(node) + " " + view.startsOf(node) + " " + network.isSuspect(node)))
+                .toList();
+        boolean hasChanged = hasTaken.getAndSet(false) || !seen.equals(lastSeen);
+        if (hasChanged || !isSettled) {
+            boolean mayCross = !isSettled;
+            lastSeen = seen;
+            isSettled = false;
+            Stopwatch time = new Stopwatch();
+            isSettled = pass(mayCross) == Finding.ALL_HAVE;
+            InterruptibleWaits.sleep(time.elapsed().multipliedBy(REST_TO_PASS_RATIO));
+        }
+    }
+
+    /** Serves {@code PassOnHeld}, for a node that is about to be removed. */
+    public Empty passOn(CompletenessRequest request) {
+        if (catalog.view().index() < request.getLogIndex()) {
+            catalog.sync(SweepService.CATALOG_TIMEOUT);
+        }
+        for (int passes = 0; passes < 3; passes++) {
+            if (pass(/* mayCross= */ true) != Finding.BREAKS_COPY_RULE) {
+                return Empty.getDefaultInstance();
+            }
+            InterruptibleWaits.sleep(Duration.ofSeconds(passes));
+        }
+        throw new TrixelException(
+                ErrorCode.TOO_FEW_COPIES,
+                "Node %s has pieces that a backup needs, and too few others have taken them, so nothing was removed. Bring"
+                        + " nodes back or make room, and try again. Or run 'trixel backup --release', and take a new backup.",
+                network.self());
+    }
+
+    private Finding pass(boolean mayCross) {
+        TileMap map = catalog.view().tileMap();
+        return store.ingests()
+                .flatMap(ingest -> heldOf(ingest, map))
+                .gather(Gatherers.windowFixed(HintedHandoff.MAX_LEAVES_AT_ONCE))
+                .map(keys -> offer(keys, map, mayCross))
+                .min(Comparator.naturalOrder())
+                .orElse(Finding.ALL_HAVE);
+    }
+
+    private Stream<PieceKey> heldOf(UUID ingest, TileMap map) {
+        if (!(catalog.ingests().stateOf(ingest) instanceof IngestState.Committed committed)) {
+            return Stream.empty();
+        }
+        Map<Integer, Boolean> isRemoved = new HashMap<>();
+        return store.keysOf(ingest)
+                .filter(key -> key.supplement().equals(Halo.NONE)
+                        && (map.isSplit(key.tile())
+                                || isRemoved.computeIfAbsent(
+                                        key.batch().number(),
+                                        batch -> catalog.ingests()
+                                                .datasetOf(committed, batch)
+                                                .isEmpty()))
+                        && catalog.backups().isHeldOnAnyNode(committed, key)
+                        && pieces.has(key));
+    }
+
+    private Finding offer(List<PieceKey> keys, TileMap map, boolean mayCross) {
+        Map<Member, Set<PieceKey>> found = new PieceCensus(network).amongHolders(map, keys);
+        ListMultimap<Member, PieceKey> lacking =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
+        boolean meetCopyRule = true;
+        for (PieceKey key : keys) {
+            List<Member> having = PieceCensus.holdersWith(key, map, found);
+            meetCopyRule &= catalog.view().copyRule().isMet(having);
+            map.holders(key.tile()).stream()
+                    .filter(holder -> !having.contains(holder) && !network.isSuspect(holder))
+                    .forEach(holder -> lacking.put(holder, key));
+        }
+        TaskGroup.forEach(
+                lacking.keySet().stream()
+                        .filter(holder -> found.containsKey(holder) && (mayCross || network.isAtThisSite(holder)))
+                        .toList(),
+                holder -> give(holder, lacking.get(holder)));
+        return !meetCopyRule ? Finding.BREAKS_COPY_RULE : lacking.isEmpty() ? Finding.ALL_HAVE : Finding.SOME_LACK;
+    }
+
+    private void give(Member holder, List<PieceKey> keys) {
+        try {
+            for (List<PieceKey> some : Lists.partition(keys, COPIED_AT_ONCE)) {
+                var _ = network.call(holder, PeersGrpc.getTakeHeldMethod(), requestFor(some));
+            }
+        } catch (TrixelException _) {
+            // The next pass finds what it still lacks.
+        }
+    }
+
+    /** Serves {@code TakeHeld}. The sweep removes whatever turns out not to be held. */
+    public void take(Member caller, CopyRequest offered, Consumer<Empty> reply) {
+        InterruptibleWaits.acquire(taking, 1);
+        try {
+            List<PieceKey> wanted = offered.getKeysList().stream()
+                    .map(ModelWire::decode)
+                    .filter(key -> !pieces.has(key))
+                    .toList();
+            if (!wanted.isEmpty() && pieces.hasRoom()) {
+                network.stream(caller, PeersGrpc.getCopyMethod(), requestFor(wanted), 1, copies -> {
+                    Map<PieceKey, byte[]> arrived = new LinkedHashMap<>();
+                    copies.getPiecesList().stream()
+                            .filter(copy -> !copy.getOnItsWay())
+                            .forEach(copy -> arrived.put(
+                                    wanted.get(copy.getItem()), copy.getPiece().toByteArray()));
+                    pieces.put(arrived);
+                    hasTaken.set(true);
+                });
+            }
+        } finally {
+            taking.release();
+        }
+        reply.accept(Empty.getDefaultInstance());
+    }
+
+    private static CopyRequest requestFor(List<PieceKey> keys) {
+        CopyRequest.Builder request = CopyRequest.newBuilder();
+        keys.forEach(key -> request.addKeys(ModelWire.encode(key)).addCuts(NO_CUT));
+        return request.build();
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+}
