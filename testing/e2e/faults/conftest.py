@@ -30,8 +30,8 @@ def start_federation(tmp_path):
     """A function that starts this test's own small federation."""
     with contextlib.ExitStack() as stack:
 
-        def start(sites, nodes_per_site):
-            cluster = Cluster(tmp_path / "cluster", sites=sites, nodes_per_site=nodes_per_site, processors=2)
+        def start(sites, nodes_per_site, **options):
+            cluster = Cluster(tmp_path / "cluster", sites=sites, nodes_per_site=nodes_per_site, processors=2, **options)
             return Mirror(stack.enter_context(cluster), tmp_path)
 
         yield start

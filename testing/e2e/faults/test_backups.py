@@ -6,16 +6,26 @@ from pathlib import Path
 
 import numpy as np
 
-from harness.cluster import eventually
+from harness.cluster import eventually, trixel
+from harness.files import write_grid
 from harness.known import running
+from harness.users import User
 from harness.weather import MAIN_JOB, Weather
 
+FEED_JOB = {
+    "from": "feed",
+    "time": ["2016-01-01", "2016-01-02"],
+    "group": {"degrees": 30},
+    "compute": {"total": "sum(feed.rate)"},
+}
 
-def wipe_catalogs(cluster, *names):
+
+def wipe_catalogs(cluster, *names, also_start=()):
     cluster.kill(*names)
     listening = cluster.times_logged("listens on")
     for name in names:
         shutil.rmtree(Path(cluster.node(name)["dir"], "catalog"))
+    names = [*names, *also_start]
     with contextlib.ExitStack() as starts:
         # Each would wait for a catalog for half a minute.
         for name in names:
@@ -90,3 +100,86 @@ def test_damaged_backups_are_refused_and_pieces_that_are_gone_are_named(start_fe
     cluster.call("run", mirror.write(MAIN_JOB), "-o", mirror.folder / "none.nc", timeout="2s").failed(3)
     mirror.ingest("rain", weather.rain(day=0))
     mirror.check(MAIN_JOB)
+
+
+def feed(mirror, *hours):
+    lat, lon = np.arange(-87.0, 90, 6), np.arange(-177.0, 180, 6)
+    for hour in hours:
+        rate = np.float32(np.random.default_rng(hour).random((1, len(lat), len(lon))))
+        file = write_grid(mirror.folder / f"feed-{hour}.nc", lat, lon, np.array([hour]), {"rate": rate})
+        version = mirror.ingest("feed", file) if hour else mirror.load("feed", file)
+    return version
+
+
+def compact(cluster):
+    before = cluster.json("compaction")["batches_made"]
+    cluster.json("compaction", on=True, quiet="0s")
+    eventually(lambda: cluster.json("compaction")["batches_made"] > before, "the feed is compacted")
+    cluster.json("compaction", off=True)
+    cluster.await_full_replication()
+
+
+def test_a_backup_outlives_compaction_all_its_machines_and_all_its_tokens(start_federation):
+    mirror = start_federation(1, 3, no_compaction=True)
+    cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"
+    feed(mirror, 0, 1)
+    # This one is not compacted, so its pieces move as any do.
+    kept = mirror.load("still", mirror.folder / "feed-0.nc")
+    still = FEED_JOB | {"from": "still", "compute": {"total": "sum(still.rate)"}}
+    cluster.json("backup", "-o", backup)
+    compact(cluster)
+    first = cluster.names()
+    later = cluster.add(cluster.sites()[0], count=3)
+    trixel("cluster", "remove-node", *first, dir=cluster.folder).succeeded()
+
+    wipe_catalogs(cluster, *later)
+    no_tokens = {"TRIXEL_TOKEN": "", "TRIXEL_OPERATOR_TOKEN": ""}
+    recovered = cluster.json("recover", "--folder", cluster.folder, "--from", backup, env=no_tokens)
+    assert (recovered["version"], recovered["gone"]) == (kept, [])
+    mirror.check(FEED_JOB)
+    mirror.check(still)
+    assert [event["user"] for event in cluster.json("audit")["events"] if event["action"] == "recover"] == [
+        "(authority)"
+    ]
+
+    cluster.call("member", "drain", *first).succeeded()
+    cluster.call("member", "remove", *first, folder=cluster.folder).succeeded()
+    cluster.await_full_replication()
+    mirror.check(FEED_JOB | {"group": {"degrees": 60}})
+
+
+def test_a_stale_survivors_catalog_has_every_cell_of_the_backup(start_federation):
+    mirror = start_federation(1, 5, no_compaction=True, replace_after="5s")
+    cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"
+    backed_up = feed(mirror, 0, 1)
+    cluster.json("backup", "-o", backup)
+    compact(cluster)
+    *others, stale = cluster.names()
+    cluster.kill(stale)
+    feed(mirror, 2, 3)
+    swept = cluster.times_logged("no longer needed here")
+    cluster.json("compaction", on=True)
+    eventually(lambda: cluster.json("compaction")["batches_replaced"] == 5, "the compacted batch is compacted again")
+    eventually(lambda: cluster.times_logged("no longer needed here") >= swept + len(others), "the sources are swept")
+
+    wipe_catalogs(cluster, *others, also_start=[stale])
+    recovered = cluster.json("recover", "--folder", cluster.folder, "--from", backup)
+    assert (recovered["used_backup"], recovered["gone"]) == (False, [])
+    mirror.check(FEED_JOB, snapshot=backed_up)
+
+
+def test_a_backup_in_which_shared_is_revoked_is_recovered_and_a_refusal_installs_nothing(start_federation):
+    mirror = start_federation(1, 1)
+    cluster, early, late = mirror.cluster, mirror.folder / "early.backup", mirror.folder / "late.backup"
+    kept = feed(mirror, 0)
+    chief = {"TRIXEL_TOKEN": User.add(cluster, "chief", role="operator").token}
+    cluster.json("user", "revoke", "shared", env=chief)
+    cluster.json("backup", "-o", early, env=chief)
+    cluster.json("ingest", "feed", mirror.folder / "feed-0.nc", env=chief)
+    cluster.json("backup", "-o", late, env=chief)
+
+    wipe_catalogs(cluster, *cluster.names())
+    assert "nowhere" in cluster.call("recover", "--folder", cluster.folder, "--from", late, lost="nowhere").failed()
+    assert cluster.json("recover", "--folder", cluster.folder, "--from", early)["version"] == kept
+    cluster.call("status").failed()
+    assert cluster.status(env=chief)["version"] == kept

@@ -1,9 +1,11 @@
 """What `status` says as seats are lost, and `recover` once most of them are."""
 
-from harness.cluster import Cluster
+import numpy as np
+
+from harness.cluster import Cluster, trixel
 from harness.known import total_of, write_globe
 from harness.mirror import Mirror
-from harness.weather import MAIN_JOB
+from harness.weather import MAIN_JOB, Weather
 
 
 def voters(status):
@@ -111,3 +113,11 @@ def test_jobs_and_changes_to_datasets_are_refused_or_survive_a_second_recovery(t
         if job.status == 0:
             result = cluster.call("result", job.json()["job"], "-o", tmp_path / "out.csv")
             assert result.status == 0, result
+
+
+def test_cluster_up_does_not_take_a_survivor_that_kept_running_for_a_leader(start_federation, seed):
+    mirror = start_federation(1, 3)
+    cluster = mirror.cluster
+    mirror.load("rain", Weather(np.random.default_rng(seed), mirror.folder).rain(day=0))
+    cluster.wipe(*cluster.names()[1:])
+    assert "elected no leader" in trixel("cluster", "up", dir=cluster.folder).failed(3)

@@ -4,6 +4,7 @@
 """
 
 import importlib
+import subprocess
 import uuid
 
 from . import protocol
@@ -19,6 +20,14 @@ def new_id():
     return str(uuid.uuid4())
 
 
+def _authoritys_credentials(cluster):
+    """A key and its certificate, such as `trixel recover` makes for itself."""
+    words = "req -x509 -newkey rsa:2048 -noenc -keyout - -CA authority.key -CAkey authority.key -subj /CN=(authority)"
+    return subprocess.run(
+        ["openssl", *words.split()], cwd=cluster.folder / "secrets", check=True, capture_output=True
+    ).stdout
+
+
 class BareClient:
     """One connection to one node, by default the first. Use it in `with`.
 
@@ -26,10 +35,11 @@ class BareClient:
     Calls are made on `clients` and `peers`, the generated stubs, or with raw bytes on `channel`.
     """
 
-    def __init__(self, cluster, node=None, token=None, options=(), operator_token=None):
+    def __init__(self, cluster, node=None, token=None, options=(), operator_token=None, as_authority=False):
         self.address = cluster.node(node or cluster.names()[0])["url"].removeprefix("https://")
         token = cluster.env()["TRIXEL_TOKEN"] if token is None else token
-        credentials = grpc.ssl_channel_credentials((cluster.folder / "secrets/authority.pem").read_bytes())
+        own = _authoritys_credentials(cluster) if as_authority else None
+        credentials = grpc.ssl_channel_credentials((cluster.folder / "secrets/authority.pem").read_bytes(), own, own)
         if token:
             credentials = grpc.composite_channel_credentials(credentials, grpc.access_token_call_credentials(token))
         operator_token = cluster.env()["TRIXEL_OPERATOR_TOKEN"] if operator_token is None else operator_token

@@ -61,7 +61,11 @@ def test_every_method_with_fields_is_tried():
 
 
 @pytest.mark.parametrize("method", SOUND_REQUESTS)
-def test_no_value_of_any_field_makes_a_node_stumble(bare, cluster, method):
+def test_no_value_of_any_field_makes_a_node_stumble(bare, cluster, method, request):
+    if method.startswith("Recover"):
+        bare = BareClient(cluster, as_authority=True)
+        request.addfinalizer(bare.channel.close)
+        assert "has a leader" in refusal(bare.clients.Recover, SOUND_REQUESTS["Recover"]())[1]
     faults = []
     for what, spoil in spoilers(SOUND_REQUESTS[method]().DESCRIPTOR):
         request = SOUND_REQUESTS[method]()

@@ -30,7 +30,9 @@ class Restorer:
         """From the first backup, since the most has been compacted, split and moved after that one."""
         for backup in self.backups[:1]:
             with lose_every_catalog():
-                done = self.client.call("recover", "--folder", folder, "--from", backup["file"], backed_up=version_of(backup))
+                done = self.client.call(
+                    "recover", "--folder", folder, "--from", backup["file"], backed_up=version_of(backup)
+                )
             if done["status"] == 0 and self.workload.await_full_replication():
                 for dataset in self.client.shared.datasets:
                     self.client.run(jobs.census(dataset), version_of(backup))

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
@@ -28,6 +31,29 @@ class RocksStoreTest {
             assertThat(store.resume(() -> true)).isTrue();
             assertThat(store.isStalled()).isFalse();
             assertThat(store.get(StoreKey.of(new byte[] {1}))).isEmpty();
+        }
+    }
+
+    @Test
+    void aTableThatHasRottedIsNotExported() throws IOException {
+        Path folder = root.resolve("state");
+        try (RocksStore store = new RocksStore(folder)) {
+            PendingWrites writes = new PendingWrites();
+            writes.put(StoreKey.of(new byte[] {1}), new byte[100]);
+            store.write(writes);
+            store.export((_, _) -> {});
+            Path table = MoreFiles.listFiles(folder).stream()
+                    .filter(file -> file.toString().endsWith(".sst"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(table);
+            bytes[10] ^= 1;
+            Files.write(table, bytes);
+
+            List<String> sent = new ArrayList<>();
+            assertThatThrownBy(() -> store.export((file, _) -> sent.add(file))).isInstanceOf(StoreFailure.class);
+            assertThat(sent).isEmpty();
+            assertThat(store.isCorrupt()).isTrue();
         }
     }
 

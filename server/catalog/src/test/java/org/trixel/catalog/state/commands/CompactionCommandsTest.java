@@ -30,16 +30,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.Samples;
+import org.trixel.catalog.state.BackupRegistry;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TestLog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.BatchId;
+import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
@@ -117,6 +120,32 @@ class CompactionCommandsTest {
         assertThat(compacted.mayShowCells(here, early, after)).isFalse();
         assertThat(compacted.mayShowCells(here, late, after)).isTrue();
         assertThat(compacted.mayShowCells(elsewhere, early, after)).isTrue();
+    }
+
+    /** A recovery may keep the catalog of a node that has seen only some of these compactions. */
+    @Test
+    void everyBatchThatABackupsCellsPassThroughIsHeldAndNoOther() {
+        BackupRegistry backups = log.replica.backups((command, _) -> log.append(command.toBuilder()));
+        UUID backup = UUID.randomUUID();
+        ingest(1, 0);
+        backups.noteBegun(backup, SOON);
+        backups.noteTaken(backup, SOON);
+        List<StoredBatch> removed = new ArrayList<>();
+        for (long hour = 1; hour <= 3; hour++) {
+            ingest(1, hour);
+            removed.addAll(allBatches());
+            commit(plan(allBatches(), 0));
+        }
+
+        assertThat(allBatches()).hasSize(1);
+        assertThat(removed)
+                .hasSize(6)
+                .allSatisfy(batch -> assertThat(backups.heldAt(
+                                        log.view.federation().members().getFirst(),
+                                        log.view.tileMap(),
+                                        new IngestState.Committed(batch.serial()))
+                                .test(new PieceKey(batch.id(), Samples.tile(0))))
+                        .isEqualTo(batch.times().start() == 0));
     }
 
     private long commitGranule(String name, Tile tile, TimeRange times) {

@@ -1,0 +1,11 @@
+# B397: `cluster up` waited five minutes for a lost catalog
+
+Found by an independent check.
+
+**How it showed.** Two nodes of three lost their disks while the third kept running. `up` did not exit after its 45 s.
+
+**Cause.** A node stays ready after the catalog is lost, and `StartupMonitor` took that for a leader.
+
+**Fix.** Readiness proves a leader only for a node that has just started. Otherwise some node must know one, or the catalog must answer.
+
+**Test.** `test_cluster_up_does_not_take_a_survivor_that_kept_running_for_a_leader`.
