@@ -180,6 +180,11 @@ def test_a_backup_in_which_shared_is_revoked_is_recovered_and_a_refusal_installs
 
     wipe_catalogs(cluster, *cluster.names())
     assert "nowhere" in cluster.call("recover", "--folder", cluster.folder, "--from", late, lost="nowhere").failed()
-    assert cluster.json("recover", "--folder", cluster.folder, "--from", early)["version"] == kept
+    recovered = cluster.json("recover", "--folder", cluster.folder, "--from", early)
+    assert recovered["version"] == kept
     cluster.call("status").failed()
-    assert cluster.status(env=chief)["version"] == kept
+    # The chief may have lost the token of the backup's time.
+    renewed = cluster.json(
+        "user", "renew", "chief", new_token=True, env={"TRIXEL_TOKEN": recovered["operator"]["token"]}
+    )
+    cluster.json("user", "revoke", recovered["operator"]["name"], env={"TRIXEL_TOKEN": renewed["token"]})

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.v1.BackupRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.RecoverFromReply;
@@ -58,13 +59,18 @@ public final class BackupClient {
                 .getLogIndex();
     }
 
-    /** As {@link TrixelClient#recover}, from a backup unless some node has a later catalog. */
-    public RecoverFromReply recoverFrom(Path file, List<String> lost) {
+    /**
+     * As {@link TrixelClient#recover}, from a backup unless some node has a later catalog.
+     *
+     * @param operatorToken newly drawn, for the operator that is added if {@code shared} is revoked
+     */
+    public RecoverFromReply recoverFrom(Path file, List<String> lost, AccessToken operatorToken) {
         BackupFile backup = new BackupFile(file);
         backup.read(_ -> {});
         RecoverRequest.Builder request = RecoverRequest.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllLost(lost)
+                .setOperatorTokenSha256(operatorToken.sha256())
                 .setTimeoutMillis(timeout.toMillis());
         List<RecoverFromReply> replies = new ArrayList<>();
         nodes.withFailover(nodes.deadline(timeout, ProgressListener.NONE), node -> {

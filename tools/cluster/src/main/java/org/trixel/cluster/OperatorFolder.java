@@ -16,6 +16,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.user.UserNames;
 import org.trixel.node.NodeConfig;
 import org.trixel.protocol.rpc.ClientDialer;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
 
 /** The folder that has a federation's authority and its nodes' configurations: from {@code trixel configure}, or a local cluster's. */
@@ -60,6 +61,11 @@ public record OperatorFolder(Path path) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A token for a user who is yet to be added. */
+    public AccessToken drawToken() {
+        return authority().newToken().drawForUser();
     }
 
     private static boolean isNamed(Member node, List<String> names) {

@@ -5,10 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.v1.ResumeReply;
 import org.trixel.client.TrixelClient;
@@ -59,19 +60,22 @@ final class StartupMonitor {
 
     /** Whether nodes that have all answered come to have a leader. If not, most have probably lost their seats. */
     boolean awaitLeader(List<LocalNode> nodes) {
+        // A node that was running already stays ready when the catalog is lost, and may still name its last leader.
+        BiPredicate<LocalNode, ResumeReply> isLed =
+                (node, reply) -> (reply.getReady() || !reply.getLeader().isEmpty())
+                        && (started.containsKey(node.name()) || isCatalogAvailableTo(node, List.of(node)));
         LocalNode first = nodes.getFirst();
-        BooleanSupplier anyKnowsLeader = () ->
-                resumeAll(nodes).stream().anyMatch(reply -> !reply.getLeader().isEmpty());
-        // A node stays ready after the catalog is lost, so that proves a leader only if it has just started.
-        Predicate<ResumeReply> isLed = reply -> !reply.getLeader().isEmpty()
-                || (reply.getReady()
-                        && (started.containsKey(first.name())
-                                || anyKnowsLeader.getAsBoolean()
-                                || isCatalogAvailableTo(first, List.of(first))));
         try (ResumeCall call = cluster.resumeCall(first)) {
-            return await(first, LEADER_TIMEOUT, () -> call.send().filter(isLed).isPresent())
-                    || anyKnowsLeader.getAsBoolean();
+            if (await(
+                    first,
+                    LEADER_TIMEOUT,
+                    () -> call.send().filter(reply -> isLed.test(first, reply)).isPresent())) {
+                return true;
+            }
         }
+        AtomicBoolean isAnyLed = new AtomicBoolean();
+        TaskGroup.forEach(nodes, node -> isAnyLed.compareAndSet(false, isLed.test(node, resume(node))));
+        return isAnyLed.get();
     }
 
     /** Of nodes that have answered. */

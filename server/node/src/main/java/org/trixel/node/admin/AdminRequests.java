@@ -30,6 +30,9 @@ final class AdminRequests {
     static void check(RecoverRequest request) {
         checkTimeout(request.getTimeoutMillis());
         checkId("id", request.getId());
+        if (!request.getOperatorTokenSha256().isEmpty()) {
+            UsersService.checkToken(request.getOperatorTokenSha256());
+        }
         checkCount("lost", request.getLostCount(), MAX_NAMES);
         request.getLostList().forEach(name -> checkName("lost", name));
     }

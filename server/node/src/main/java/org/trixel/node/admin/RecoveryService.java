@@ -3,6 +3,7 @@ package org.trixel.node.admin;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.Authorship;
 import org.trixel.catalog.v1.Author;
@@ -18,6 +19,8 @@ import org.trixel.protocol.v1.RecoverFromReply;
 import org.trixel.protocol.v1.RecoverFromRequest;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
+import org.trixel.protocol.v1.User;
+import org.trixel.protocol.v1.UserChange;
 
 /** Serves {@code trixel recover}. No catalog has a say in who may call it, since this node's may be stale or empty. */
 record RecoveryService(Catalog catalog, LossSurvey losses) {
@@ -53,20 +56,50 @@ record RecoveryService(Catalog catalog, LossSurvey losses) {
         });
         RecoverRequest asked = Objects.requireNonNull(request.get());
         audit(asked);
-        stream.reply(losses.addTo(reply, Duration.ofMillis(asked.getTimeoutMillis())));
+        stream.reply(losses.addTo(withOperator(reply, asked), Duration.ofMillis(asked.getTimeoutMillis())));
+    }
+
+    /** The tokens of the backup's operators may all have been replaced since, and no revoked one may come back. */
+    private RecoverFromReply withOperator(RecoverFromReply reply, RecoverRequest request) {
+        if (!catalog.access().users().isSharedRevoked()
+                || request.getOperatorTokenSha256().isEmpty()) {
+            return reply;
+        }
+        UserChange change = UserChange.newBuilder()
+                .setName("recovery-" + reply.getRecovered().getNextVersion())
+                .setAdd(UserChange.Add.newBuilder()
+                        .setRole(User.Role.OPERATOR)
+                        .setTokenSha256(request.getOperatorTokenSha256()))
+                .build();
+        Supplier<Long> add = () -> catalog.access().change(change, Duration.ofMillis(request.getTimeoutMillis()));
+        long addedAt = knowsAuthority()
+                ? Authorship.as(author(UserNames.AUTHORITY, "user add", change.getName()), add)
+                : add.get();
+        return reply.toBuilder()
+                .setOperator(change.getName())
+                .setOperatorAddedAt(addedAt)
+                .build();
+    }
+
+    private boolean knowsAuthority() {
+        return catalog.view().format() >= 8;
+    }
+
+    private static Author author(String user, String action, String target) {
+        return Author.newBuilder()
+                .setUser(user)
+                .setTimeMillis(System.currentTimeMillis())
+                .setAction(action)
+                .setTarget(target)
+                .build();
     }
 
     /** Before format 8 a note's author must be a user, so there is none if {@code shared} is revoked. */
     private void audit(RecoverRequest request) {
-        boolean knowsAuthority = catalog.view().format() >= 8;
-        if (!knowsAuthority && catalog.access().users().isSharedRevoked()) {
+        if (!knowsAuthority() && catalog.access().users().isSharedRevoked()) {
             return;
         }
-        Author author = Author.newBuilder()
-                .setUser(knowsAuthority ? UserNames.AUTHORITY : UserNames.SHARED)
-                .setTimeMillis(System.currentTimeMillis())
-                .setAction("recover")
-                .build();
+        Author author = author(knowsAuthority() ? UserNames.AUTHORITY : UserNames.SHARED, "recover", "");
         var _ = Authorship.as(author, () -> {
             catalog.access().note(request.getId(), Duration.ofMillis(request.getTimeoutMillis()));
             return true;

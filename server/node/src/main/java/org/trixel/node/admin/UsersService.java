@@ -109,7 +109,7 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
         }
     }
 
-    private static void checkToken(String sha256) {
+    static void checkToken(String sha256) {
         checkArgument(SHA_256.matcher(sha256).matches(), "'token_sha256' must be 64 hexadecimal digits");
     }
 

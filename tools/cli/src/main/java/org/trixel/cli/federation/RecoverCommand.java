@@ -13,6 +13,7 @@ import org.trixel.client.TrixelClient;
 import org.trixel.cluster.OperatorFolder;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.v1.RecoverFromReply;
 import org.trixel.protocol.v1.RecoverReply;
 import picocli.CommandLine.Command;
@@ -85,7 +86,10 @@ public final class RecoverCommand extends ClientCommand {
             List<String> voters,
             boolean usedBackup,
             List<Gone> gone,
-            List<String> warnings) {}
+            List<String> warnings,
+            @Nullable Operator operator) {}
+
+    record Operator(String name, String token) {}
 
     @Override
     protected TrixelClient newClient() {
@@ -111,8 +115,9 @@ public final class RecoverCommand extends ClientCommand {
         if (restored) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Give --from or --restored, not both.");
         }
+        AccessToken token = new OperatorFolder(folder).drawToken();
         RecoverFromReply outcome = request(
-                "Recovering the catalog", (client, _) -> client.backups().recoverFrom(file, lost));
+                "Recovering the catalog", (client, _) -> client.backups().recoverFrom(file, lost, token));
         RecoverReply reply = outcome.getRecovered();
         List<Gone> gone = outcome.getLossesList().stream().map(Gone::of).toList();
         List<String> warnings = new ArrayList<>();
@@ -130,6 +135,11 @@ public final class RecoverCommand extends ClientCommand {
             warnings.add(
                     "To go back to the backup instead, stop every node, move its folder 'catalog' away, start it, and repeat this.");
         }
+        Operator operator = outcome.getOperator().isEmpty()
+                ? null
+                : new Operator(
+                        outcome.getOperator(),
+                        token.withIndex(outcome.getOperatorAddedAt()).text());
         warnings.forEach(terminal()::note);
         terminal()
                 .answer(
@@ -139,8 +149,14 @@ public final class RecoverCommand extends ClientCommand {
                                 reply.getVotersList(),
                                 outcome.getUsedBackup(),
                                 gone,
-                                warnings),
-                        () -> describe(reply));
+                                warnings,
+                                operator),
+                        () -> describe(reply)
+                                + (operator == null ? "" : """
+
+                        Since 'shared' is revoked, the operator '%s' was added. Revoke it once your own token works again.
+                        export TRIXEL_TOKEN=%s\
+                        """.formatted(operator.name(), operator.token())));
     }
 
     private static String describe(RecoverReply reply) {

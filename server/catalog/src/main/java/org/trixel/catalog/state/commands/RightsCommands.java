@@ -74,7 +74,9 @@ final class RightsCommands {
     /** It has shown a certificate, and is no user. */
     private boolean isByAuthority() {
         return command.hasJoin()
-                || (derivesRights() && command.hasNote() && author.getUser().equals(UserNames.AUTHORITY));
+                || (derivesRights()
+                        && (command.hasNote() || command.getChangeUser().hasAdd())
+                        && author.getUser().equals(UserNames.AUTHORITY));
     }
 
     private boolean derivesRights() {
