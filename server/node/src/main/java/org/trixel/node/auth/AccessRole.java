@@ -16,6 +16,8 @@ public enum AccessRole {
     WRITER,
     /** A user with that role, or with the operator's token. No node's certificate stands in for that. */
     OPERATOR,
+    /** Whoever has the key of the certificate authority. For calls that are made when nobody can say whether a token still holds. */
+    AUTHORITY,
     /** The federation's own nodes. */
     PEER;
 
@@ -24,6 +26,7 @@ public enum AccessRole {
             case CLIENT -> true;
             case WRITER -> !(caller instanceof Principal.Client client && client.role() == User.Role.READ);
             case OPERATOR -> caller.isOperator();
+            case AUTHORITY -> caller instanceof Principal.Authority;
             case PEER -> caller instanceof Principal.Peer;
         };
     }
@@ -46,6 +49,11 @@ public enum AccessRole {
                 new TrixelException(
                         ErrorCode.FORBIDDEN,
                         "This token has the role 'read', which changes no dataset. Ask the operator for one with the role 'write'.");
+            case AUTHORITY ->
+                new TrixelException(
+                        ErrorCode.BAD_TOKEN,
+                        "No token is enough to recover the catalog. Nothing was changed. Run this release's 'trixel recover"
+                                + " --folder F', where F is the folder from 'trixel configure', or a local cluster's --dir.");
             case OPERATOR -> UserTable.noOperator();
             case PEER ->
                 new TrixelException(ErrorCode.BAD_TOKEN, "Only the federation's own nodes may make this call.");
