@@ -87,6 +87,11 @@ def identifier(name: str) -> str:
     return re.sub(r"\W+|^(?=\d)", "_", name.strip(), flags=re.ASCII)
 
 
+def aside(attributes: Mapping[str, Any]) -> dict[str, Any]:
+    """Marks attributes that only tell series apart, and give no cell its value, time or place."""
+    return {f"/aside/{name}": value for name, value in attributes.items()}
+
+
 def text(value: object) -> str:
     return (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).rstrip("\0")
 

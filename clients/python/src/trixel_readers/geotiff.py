@@ -1,6 +1,7 @@
 """GeoTIFF, through rasterio. Each band is a variable, unless GDAL has noted that the bands are time steps."""
 
 import functools
+import re
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -12,11 +13,20 @@ from rasterio.enums import ColorInterp, MaskFlags
 from rasterio.windows import Window
 
 from trixel_readers import positions
-from trixel_readers.arrays import CHUNK_CELLS, Array, ArrayFile, Box, Numbers, Unreadable, identifier
+from trixel_readers.arrays import CHUNK_CELLS, Array, ArrayFile, Box, Numbers, Unreadable, aside, identifier
 
 _PLANE = ("y", "x")
 # GDAL's default is a twentieth of the machine's memory, for each process.
 _CACHE_BYTES = 256 << 20
+_NAMES_OF_QUANTITY = ("NETCDF_VARNAME", "GRIB_ELEMENT", "long_name", "standard_name")
+# A band's description often has its date, which changes within a series. A number with a unit is no year.
+_DATE = re.compile(
+    r"(?<!\d)(19|20)\d\d(?! ?(n?m|hPa)\b)([-_/.: T]?\d{2,3}|[-_/.]\d)*Z?(?!\d)"
+    r"|(?<![a-z])(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?"
+    r"|(sept?|nov|dec)(ember)?|oct(ober)?)(?![a-z])"
+    r"( \d\d?,)?|(?<!\d)\d\d?[-/.]\d\d?[-/.](19|20)\d\d",
+    re.IGNORECASE,
+)
 
 
 def read(path: Path, resources: ExitStack) -> ArrayFile:
@@ -37,7 +47,9 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
         bands = _as_steps(bands, tags)
     # TIFF's own tags, its date too, tell how the file was made. Those with a # are copies of a source's attributes.
     kept = {name: tags[name] for name in tags if not name.startswith(("TIFFTAG_", "NETCDF_")) and "#" not in name}
-    return ArrayFile("GeoTIFF", arrays + bands, kept)
+    of_source = {name.removeprefix("NC_GLOBAL#"): tags[name] for name in tags if name.startswith("NC_GLOBAL#")}
+    titles = {name: tags.get(name) for name in ("TIFFTAG_DOCUMENTNAME", "TIFFTAG_IMAGEDESCRIPTION")}
+    return ArrayFile("GeoTIFF", arrays + bands, kept | aside(of_source | titles))
 
 
 def _band(raster: Any, band: int) -> Array:
@@ -55,10 +67,23 @@ def _band(raster: Any, band: int) -> Array:
     attributes |= {name: values[band - 1] for name, values in stated.items() if values[band - 1] is not None}
     if (raster.scales[band - 1], raster.offsets[band - 1]) != (1, 0):
         attributes |= {"scale_factor": raster.scales[band - 1], "add_offset": raster.offsets[band - 1]}
+    attributes |= aside(_meaning(attributes, raster.tags()))
     height, width = raster.block_shapes[band - 1]
     columns = min(raster.width, width * max(1, CHUNK_CELLS // (height * width)))
     rows = min(raster.height, height * max(1, CHUNK_CELLS // (height * columns)), max(1, 16 * CHUNK_CELLS // columns))
     return Array(f"band_{band}", _PLANE, raster.shape, dtype, read_box, attributes, (rows, columns))
+
+
+def _meaning(band: dict[str, Any], tags: dict[str, str]) -> dict[str, str]:
+    """rioxarray keeps an array's attributes in the file's tags, and GDAL does so under the name of its variable."""
+    source = f"{band.get('NETCDF_VARNAME')}#"
+    meaning = {name.lower(): tags[name] for name in tags if name.lower() in ("units", "long_name", "standard_name")}
+    meaning |= {name.removeprefix(source): tags[name] for name in tags if name.startswith(source)}
+    for name in (name for name in band if name.lower() in ("units", "unit", "grib_unit")):
+        meaning["units"] = band[name]
+    said = meaning | band
+    name = next((said[key] for key in _NAMES_OF_QUANTITY if said.get(key)), "")
+    return meaning | {"quantity": _DATE.sub("", name).strip(" _-")}
 
 
 def _as_steps(bands: list[Array], tags: dict[str, str]) -> list[Array]:

@@ -14,7 +14,7 @@ import pyproj
 import xarray as xr
 import xradar
 
-from trixel_readers.arrays import EAST, NORTH, TIME, Array, ArrayFile, Box, Numbers, Unreadable, identifier, text
+from trixel_readers.arrays import EAST, NORTH, TIME, Array, ArrayFile, Box, Numbers, Unreadable, aside, identifier, text
 from trixel_readers.positions import in_threads
 
 _PACKING = ("scale_factor", "add_offset", "_Unsigned", "valid_range", "valid_min", "valid_max")
@@ -93,7 +93,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
         geometry("range", "f4", lambda sweep: sweep.per_ray("range").T, "m", "Distance along the beam"),
         geometry("altitude", "f4", lambda sweep: sweep.offsets[1], "m", "Altitude of the beam above sea level"),
     ]
-    return ArrayFile(name, arrays)
+    return ArrayFile(name, arrays, aside({**tree.attrs, "site": site}))
 
 
 def _open(path: Path) -> tuple[str, Any]:

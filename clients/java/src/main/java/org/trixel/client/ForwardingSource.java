@@ -1,10 +1,12 @@
 package org.trixel.client;
 
 import java.util.List;
+import java.util.Optional;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 
@@ -54,6 +56,11 @@ abstract class ForwardingSource implements CellSource {
     @Override
     public Experiment experiment() {
         return source.experiment();
+    }
+
+    @Override
+    public Optional<Description> description() {
+        return source.description();
     }
 
     @Override

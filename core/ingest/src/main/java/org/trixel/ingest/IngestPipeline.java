@@ -3,7 +3,6 @@ package org.trixel.ingest;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +15,6 @@ import java.util.function.BiConsumer;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -75,8 +73,7 @@ public final class IngestPipeline implements AutoCloseable {
     /** Hands one batch's parcels to the senders while the next is cut. The senders are its own until it has ended. */
     private final TaskGroup dispatcher = new TaskGroup(1);
 
-    /** The experiment of each of the cutter's units. */
-    private final List<Experiment> experiments = new ArrayList<>();
+    private final UnitSources sources = new UnitSources();
 
     /** By the index of a swath's unit. */
     private final Map<Integer, TimeRange> granuleTimes = new HashMap<>();
@@ -145,8 +142,8 @@ public final class IngestPipeline implements AutoCloseable {
                                     ? granule.name().length()
                                     : 0)
                             + source.experiment().name().length());
-            experiments.add(source.experiment());
         }
+        countInManifest(unitBytes, sources.add(source));
         cutter.add(source);
     }
 
@@ -163,18 +160,18 @@ public final class IngestPipeline implements AutoCloseable {
      */
     public Committed commit() {
         List<IngestUnit> units = cutter.units();
-        Committed outcome = commitOrAbort(page.manifest(units, experiments, 0, units.size()));
+        Committed outcome = commitOrAbort(page.manifest(units, sources, 0, units.size()));
         page.lease.committed();
         return outcome;
     }
 
     /** Ends a part of a bulk ingest, by staging its last page. Call {@link #finish} first. */
     public void stage() {
-        stagePage(experiments.size(), pagesStaged + 1);
+        stagePage(sources.unitCount(), pagesStaged + 1);
     }
 
     private void stagePage(int endOfUnits, int pagesOfPart) {
-        pageSink.orElseThrow().stage(page.manifest(cutter.units(), experiments, unitsStaged, endOfUnits), pagesOfPart);
+        pageSink.orElseThrow().stage(page.manifest(cutter.units(), sources, unitsStaged, endOfUnits), pagesOfPart);
         page.lease.committed();
         page.lease.close();
         pagesStaged++;
@@ -194,6 +191,11 @@ public final class IngestPipeline implements AutoCloseable {
                 action.accept(name, Optional.ofNullable(granuleTimes.get(unit)));
             }
         }
+    }
+
+    /** A manifest of nothing but all its units, and their descriptions. Call {@link #finish} first. */
+    public IngestManifest units() {
+        return sources.list(cutter.units(), 0, sources.unitCount()).build();
     }
 
     /** The cells without a usable position or time. */

@@ -9,7 +9,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Experiment;
 import org.trixel.model.tile.BatchId;
 import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.ModelWire;
@@ -66,24 +65,13 @@ final class ManifestPage {
      * Lists the units from one index up to another, and any earlier ones of which its batches have cells.
      *
      * @param all the units of the ingest or the part
-     * @param experiments one for each of those
      */
-    IngestManifest manifest(List<IngestUnit> all, List<Experiment> experiments, int from, int to) {
+    IngestManifest manifest(List<IngestUnit> all, UnitSources sources, int from, int to) {
         int first = Math.min(from, units.getMin());
-        IngestManifest.Builder manifest = IngestManifest.newBuilder()
+        IngestManifest.Builder manifest = sources.list(all, first, to)
                 .setIngest(id.toString())
                 .setDataset(dataset.id().toString())
-                .setHalo(ModelWire.encode(dataset.ingestHalo()))
-                .setFirstUnit(first);
-        for (IngestUnit unit : all.subList(first, to)) {
-            switch (unit) {
-                case IngestUnit.Step step -> manifest.addSteps(step.time());
-                case IngestUnit.Granule granule -> manifest.addGranules(granule.name());
-            }
-        }
-        if (experiments.subList(first, to).stream().anyMatch(Experiment::isKnown)) {
-            experiments.subList(first, to).forEach(experiment -> manifest.addExperiments(experiment.name()));
-        }
+                .setHalo(ModelWire.encode(dataset.ingestHalo()));
         batches.forEach(batch -> manifest.addBatches(batch.manifest()));
         return manifest.build();
     }

@@ -27,6 +27,7 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -40,6 +41,7 @@ record FileSource(
         FileEdition edition,
         ArrayFile arrays,
         CfFile cells,
+        Optional<Description> description,
         BiConsumer<Integer, Long> outOfRange)
         implements CellSource {
 
@@ -64,6 +66,7 @@ record FileSource(
             ArrayFile arrays = FormatDetector.open(path, draft.settled(), paths);
             try {
                 CfFile cells;
+                Description description;
                 try {
                     var cache = new ChunkCache(cacheBytes);
                     Optional<ExportReading> export = ExportReading.of(arrays);
@@ -71,6 +74,9 @@ record FileSource(
                             ? export.get().interpret(baseName(path), paths, dataset, draft, cache)
                             : new CfFile(
                                     arrays, baseName(path), paths, dataset, draft, cache, UnaryOperator.identity());
+                    description = export.isPresent()
+                            ? Description.ofExport(export.get().note().dataset())
+                            : cells.description();
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());
                     throw e;
@@ -78,7 +84,7 @@ record FileSource(
                 checkNoDoubts(draft.doubts());
                 edition.checkStillThere();
                 OPEN.add(arrays);
-                return new FileSource(errors, edition, arrays, cells, (_, _) -> {});
+                return new FileSource(errors, edition, arrays, cells, Optional.of(description), (_, _) -> {});
             } catch (Throwable e) {
                 arrays.close();
                 throw e;
@@ -93,6 +99,7 @@ record FileSource(
                 edition,
                 arrays,
                 cells,
+                description,
                 (unit, more) -> listener.accept(unit, byUnit.merge(unit, more, Long::sum)));
     }
 

@@ -68,6 +68,7 @@ public final class SlabEncoder {
                 .setExperiment(source.experiment().name())
                 .setRows(source.rows())
                 .setColumns(source.columns());
+        source.description().ifPresent(description -> header.getSaidBuilder().putAllFacts(description.facts()));
         List<IngestUnit> units = source.units();
         if (source.schema().geometry() instanceof Geometry.Swath) {
             return header.setGranule(((IngestUnit.Granule) units.getFirst()).name())

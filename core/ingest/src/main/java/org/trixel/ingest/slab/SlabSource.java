@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellPositions;
@@ -14,6 +15,7 @@ import org.trixel.model.cells.FloatArrayPool;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.PositionDigest;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -44,6 +46,7 @@ public final class SlabSource implements StreamedSource {
     private final Schema schema;
     private final List<IngestUnit> units;
     private final Experiment experiment;
+    private final Optional<Description> description;
     private final CutterLimits limits;
     private final Supplier<Slab> slabs;
 
@@ -74,6 +77,9 @@ public final class SlabSource implements StreamedSource {
         this.rows = header.getRows();
         this.columns = header.getColumns();
         this.experiment = new Experiment(header.getExperiment());
+        this.description = Optional.of(header)
+                .filter(SlabSourceProto::hasSaid)
+                .map(given -> Description.of(given.getSaid().getFactsMap()));
         this.slabs = slabs;
         try {
             this.schema = DatasetWire.decodeSchema(header.getSchema());
@@ -283,6 +289,11 @@ public final class SlabSource implements StreamedSource {
     @Override
     public List<IngestUnit> units() {
         return units;
+    }
+
+    @Override
+    public Optional<Description> description() {
+        return description;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package org.trixel.model.cells;
 
 import java.util.List;
+import java.util.Optional;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -28,6 +30,11 @@ public interface CellSource extends AutoCloseable {
     /** The model experiment that all its steps come from. */
     default Experiment experiment() {
         return Experiment.UNKNOWN;
+    }
+
+    /** What its file says of itself. Without that, its units replace any. */
+    default Optional<Description> description() {
+        return Optional.empty();
     }
 
     int rows();

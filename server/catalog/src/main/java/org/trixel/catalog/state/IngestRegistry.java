@@ -32,6 +32,8 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.DescriptionProto;
+import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
@@ -98,6 +100,26 @@ public final class IngestRegistry {
         return granule -> timesOf(
                 CatalogTable.UNITS.key.and(dataset).and(granule),
                 place -> batches.getUnchecked(List.of(place.getSerial(), (long) place.getBatch())));
+    }
+
+    /**
+     * The key of the description of the stored unit that one of a manifest's would replace; 0 if there is no such unit, or
+     * it has no description.
+     */
+    public long descriptionReplacedBy(DatasetId dataset, IngestManifest manifest, int unit) {
+        StoreKey prefix = CatalogTable.UNITS.key.and(dataset);
+        StoreKey key = manifest.getGranulesCount() > 0
+                ? prefix.and(manifest.getGranules(unit))
+                : prefix.and(manifest.getSteps(unit));
+        return store.get(key, UnitRecord.parser())
+                .map(UnitRecord::getDescription)
+                .orElse(0L);
+    }
+
+    /** It says nothing if the dataset has been dropped since. */
+    public DescriptionProto description(DatasetId dataset, long key) {
+        return store.get(CatalogTable.DESCRIPTIONS.key.and(dataset).and(key), DescriptionProto.parser())
+                .orElse(DescriptionProto.getDefaultInstance());
     }
 
     private Optional<TimeRange> timesOf(StoreKey key, Function<UnitRecord.Place, Optional<BatchRecord>> batches) {

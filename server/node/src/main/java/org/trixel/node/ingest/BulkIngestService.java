@@ -15,7 +15,6 @@ import org.trixel.catalog.view.IngestState;
 import org.trixel.ingest.IngestLease;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
-import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -159,9 +158,9 @@ final class BulkIngestService {
         UUID ingest = idOf(request.getBulkIngest());
         Dataset dataset = datasets.requireById(datasetId(request), timeout);
         parts.check(dataset);
-        if (!request.getReplace() && dataset.schema().geometry() instanceof Geometry.Swath) {
+        if (!request.getReplace()) {
             try {
-                new NamesakeCheck(catalog, dataset, parts::forEachGranule).run(timeout);
+                new NamesakeCheck(catalog, dataset, parts::forEachGranule, parts::manifests).run(timeout);
             } catch (TrixelException e) {
                 // The pages may have been going as they were read, into the commit of an earlier call.
                 catalog.bulkIngests().finishInstalling(ingest, timeout);

@@ -25,6 +25,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.TimeRangeProto;
 
 /**
@@ -76,6 +77,10 @@ final class ChosenParts {
     /** Leaves out those that have been installed or discarded meanwhile. */
     Stream<BulkIngestRegistry.Page> pagesOf(String part) {
         return requireNonNull(pagesByPart.get(part)).stream().flatMap(number -> registry.page(ingest, number).stream());
+    }
+
+    Stream<IngestManifest> manifests() {
+        return parts().stream().flatMap(this::pagesOf).map(BulkIngestRegistry.Page::manifest);
     }
 
     /** Refuses parts of another dataset, and two that have the same unit. A granule's name counts by a hash. */

@@ -23,6 +23,7 @@ import org.trixel.protocol.v1.SaveProto;
  * {@link BatchVerifier}, the {@link ParcelReplicator}, the {@link IngestCommitter} and the catalog. An instance serves one attempt.
  */
 final class NodeIngestCalls implements IngestCalls {
+    private static final int FIRST_FORMAT_WITH_DESCRIPTIONS = 8;
     private static final Duration MIN_WAIT = Duration.ofSeconds(4);
 
     private final Catalog catalog;
@@ -32,6 +33,10 @@ final class NodeIngestCalls implements IngestCalls {
     private final LocalHealth health;
     private final Duration timeout;
     private final boolean isBulk;
+
+    /** Decided once, since a repeat of a commit must be the same request. */
+    private final boolean keepsDescriptions;
+
     private final Stopwatch age = new Stopwatch();
     private final StageTimer stages = new StageTimer();
     private final IngestManifest.Builder additions = IngestManifest.newBuilder();
@@ -51,6 +56,7 @@ final class NodeIngestCalls implements IngestCalls {
         this.isBulk = isBulk;
         this.health = health;
         this.catalog = catalog;
+        this.keepsDescriptions = catalog.view().format() >= FIRST_FORMAT_WITH_DESCRIPTIONS;
         this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
@@ -106,9 +112,19 @@ final class NodeIngestCalls implements IngestCalls {
         catalog.ingests().abort(ingest, wait);
     }
 
+    void replaceExperiments() {
+        additions.setReplacesExperiments(keepsDescriptions);
+    }
+
+    /** As the catalog is to get it. */
+    IngestManifest completed(IngestManifest manifest) {
+        IngestManifest.Builder whole = manifest.toBuilder().mergeFrom(additions.build());
+        return (keepsDescriptions ? whole : whole.clearDescriptions().clearUnitDescriptions()).build();
+    }
+
     @Override
     public Committed commit(IngestManifest manifest) {
-        committer.commit(manifest.toBuilder().mergeFrom(additions.build()).build(), maxWait(), stages);
+        committer.commit(completed(manifest), maxWait(), stages);
         return catalog.ingests()
                 .outcomeOf(UUID.fromString(manifest.getIngest()))
                 .orElseThrow();

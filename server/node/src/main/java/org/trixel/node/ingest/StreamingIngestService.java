@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -113,6 +114,9 @@ final class StreamingIngestService {
                 Duration.ofMillis(start.getTimeoutMillis()),
                 Duration.ofMillis(start.getWaitedMillis()),
                 !start.getBulkIngest().isEmpty());
+        if (start.getReplace()) {
+            calls.replaceExperiments();
+        }
         if (!start.getBulkIngest().isEmpty()) {
             call.reply(IngestReply.newBuilder()
                     .setStored(storePart(start, call, calls))
@@ -195,8 +199,8 @@ final class StreamingIngestService {
                     "The ingest has ended, or was silent for too long, so it takes no more parts.");
         }
         UUID part = UUID.randomUUID();
-        IngestPipeline.PageSink pages =
-                (page, pagesOfPart) -> committer.stage(ingest, part, page, pagesOfPart, calls.maxWait());
+        IngestPipeline.PageSink pages = (page, pagesOfPart) ->
+                committer.stage(ingest, part, calls.completed(page), pagesOfPart, calls.maxWait());
         try (var _ = new IngestLease(calls::renew, calls::abort, ingest, renewalPeriod)) {
             return cut(start, call, calls, Optional.of(pages), (_, pipeline, namesakes) -> {
                 // The commit would refuse it too, but only after all other parts.
@@ -248,7 +252,8 @@ final class StreamingIngestService {
             calls.stages().ended("copies");
             Optional<NamesakeCheck> namesakes = start.getReplace()
                     ? Optional.empty()
-                    : Optional.of(new NamesakeCheck(catalog, dataset, pipeline::forEachGranule));
+                    : Optional.of(new NamesakeCheck(
+                            catalog, dataset, pipeline::forEachGranule, () -> Stream.of(pipeline.units())));
             return ending.run(requests, pipeline, namesakes);
         } finally {
             LOG.atLevel(calls.stages().hasTakenOver(SLOW) ? Level.INFO : Level.DEBUG)

@@ -16,6 +16,7 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -140,6 +141,11 @@ record InspectedFile(
         @Override
         public Experiment experiment() {
             return experiment;
+        }
+
+        @Override
+        public Optional<Description> description() {
+            return opened().description();
         }
 
         @Override

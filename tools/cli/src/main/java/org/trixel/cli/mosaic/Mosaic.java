@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.trixel.cli.archive.ArchiveSurvey;
 import org.trixel.cli.archive.FileListing;
@@ -21,6 +22,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -59,6 +61,8 @@ public final class Mosaic implements CellSource {
     private final Map<Strip, SpooledRows> spooled = new HashMap<>();
     private final Map<Strip, Long> outOfRange = new HashMap<>();
 
+    private final Map<String, String> saidByAll = new HashMap<>();
+
     /** Reads each file's header, and refuses any that does not suit the dataset. */
     public Mosaic(Dataset dataset, List<Path> files, Reading given) {
         this.dataset = dataset;
@@ -69,6 +73,11 @@ public final class Mosaic implements CellSource {
             try (CellSource source = FileReaders.open(file, dataset, given, (_, _) -> {})) {
                 RectilinearGrid own = gridOf(source.schema(), file);
                 new SchemaCheck(new Dataset(dataset.name(), on(own, schema()), dataset.halo(), Map.of()), source).run();
+                Map<String, String> said = source.description().orElseThrow().facts();
+                if (parts.isEmpty()) {
+                    saidByAll.putAll(said);
+                }
+                saidByAll.entrySet().retainAll(said.entrySet());
                 parts.add(new Part(
                         file,
                         places.placeOf(own)
@@ -220,6 +229,11 @@ public final class Mosaic implements CellSource {
     @Override
     public List<IngestUnit> units() {
         return List.of(IngestUnit.Step.TIMELESS);
+    }
+
+    @Override
+    public Optional<Description> description() {
+        return Optional.of(Description.of(saidByAll));
     }
 
     @Override

@@ -31,6 +31,12 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
     /** Not a file's attribute: the code of the coordinate system that GDAL gives a Zarr array. */
     public static final String EPSG = "/epsg";
 
+    /**
+     * Begins the name of an attribute that only tells series apart, such as a tag that a TIFF has kept from its source.
+     * It gives no cell its value, time or place, and so is listed only {@link #withAsides}.
+     */
+    public static final String ASIDE = "/aside/";
+
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern FORTRAN_EXPONENT = Pattern.compile("(?<=[\\d.])[dD](?=[-+]?\\d)");
 
@@ -40,7 +46,10 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
 
     /** The names of those that can be asked for, in order. */
     public List<String> readableNames() {
-        return values.keySet().stream().filter(this::isReadable).sorted().toList();
+        return values.keySet().stream()
+                .filter(name -> isReadable(name) && !name.startsWith(ASIDE))
+                .sorted()
+                .toList();
     }
 
     public boolean has(String name) {
@@ -108,6 +117,23 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
         var more = new HashMap<>(values);
         more.put(name, List.of(value));
         return new ArrayAttributes(more);
+    }
+
+    /** With each {@link #ASIDE} under its plain name too, unless that is taken. */
+    public ArrayAttributes withAsides() {
+        var all = new HashMap<>(values);
+        values.forEach((name, value) -> {
+            if (name.startsWith(ASIDE)) {
+                all.putIfAbsent(name.substring(ASIDE.length()), value);
+            }
+        });
+        return new ArrayAttributes(all);
+    }
+
+    public ArrayAttributes overriddenBy(ArrayAttributes others) {
+        var all = new HashMap<>(values);
+        all.putAll(others.values);
+        return new ArrayAttributes(all);
     }
 
     public ArrayAttributes without(String... names) {

@@ -2,8 +2,10 @@ package org.trixel.formats.read.array;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +23,17 @@ public record ArrayFile(
         implements Closeable {
     public ArrayAttributes globalAttributes() {
         return groupAttributes.get().getOrDefault("/", new ArrayAttributes(Map.of()));
+    }
+
+    /** Those of a group and of all above it, of which the nearest counts. xarray puts a dataset's own on its group. */
+    public ArrayAttributes attributesSeenFrom(String group) {
+        var seen = new HashMap<String, List<Object>>();
+        new TreeMap<>(groupAttributes.get()).forEach((path, attributes) -> {
+            if (group.startsWith(path)) {
+                seen.putAll(attributes.values());
+            }
+        });
+        return new ArrayAttributes(seen);
     }
 
     @Override

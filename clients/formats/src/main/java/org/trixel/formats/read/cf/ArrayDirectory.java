@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 
@@ -26,7 +27,13 @@ final class ArrayDirectory {
     private final Supplier<Set<String>> referredTo = Suppliers.memoize(this::findReferredTo);
 
     ArrayDirectory(List<FileArray> arrays) {
-        arrays.forEach(array -> byPath.put("/" + array.path(), array));
+        for (FileArray array : arrays) {
+            byPath.merge(
+                    "/" + array.path(),
+                    array,
+                    (first, _) ->
+                            first.refused("the file has several arrays of that name. Give each a name of its own"));
+        }
         for (FileArray array : arrays) {
             for (String attribute : List.of("bounds", "climatology")) {
                 seenFrom(array, array.attributes().text(attribute)).ifPresent(found -> bounds.add(found.path()));
@@ -79,6 +86,11 @@ final class ArrayDirectory {
     /** Those that a variable names in its {@code coordinates} attribute. */
     Stream<FileArray> listedBy(FileArray variable) {
         return namesListedBy(variable).flatMap(name -> seenFrom(variable, name).stream());
+    }
+
+    /** Those that a group's {@code coordinates} attribute names, where xarray puts any that no variable lists. */
+    Stream<FileArray> listedIn(ArrayAttributes group, FileArray variable) {
+        return listedBy(variable.with(group));
     }
 
     /** The names in a variable's {@code coordinates} attribute that mean no array. */
@@ -139,6 +151,15 @@ final class ArrayDirectory {
                 .chars()
                 .filter(letter -> letter == '/')
                 .count();
+    }
+
+    /** The innermost group that holds them all. */
+    static String groupOfAll(List<FileArray> arrays) {
+        String shared = arrays.stream()
+                .map(FileArray::group)
+                .reduce(Strings::commonPrefix)
+                .orElse("/");
+        return shared.substring(0, shared.lastIndexOf('/') + 1);
     }
 
     /** Empty for the root. */

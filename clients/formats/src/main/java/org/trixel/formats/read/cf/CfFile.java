@@ -21,6 +21,7 @@ import org.trixel.formats.read.reading.ShippedReading;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
@@ -43,6 +44,7 @@ public final class CfFile {
     private final List<Integer> stored;
 
     private final Experiment experiment;
+    private final Description description;
     private final String timeSource;
     private final Schema schema;
     private final LayerReaders layers;
@@ -67,7 +69,7 @@ public final class CfFile {
             throws IOException {
         this.cache = cache;
         ArrayAttributes global = file.globalAttributes();
-        ShippedReading shipped = ShippedReading.of(global);
+        ShippedReading shipped = ShippedReading.of(file.attributesSeenFrom(ArrayDirectory.groupOfAll(file.arrays())));
         boolean isSample = dataset.isEmpty();
         // A dataset from before readings has no answers, and goes on reading its files as it did.
         boolean asks = isSample || draft.settled().has(ReadingKey.READING);
@@ -80,7 +82,10 @@ public final class CfFile {
         CoordinateHints hints = CoordinateHints.of(draft.settled());
         PackingChoice packing = PackingChoice.of(draft.settled());
         List<FileArray> arrays = RaggedArrays.unfold(
-                ForeignCoordinates.restate(ProductAttributes.restate(GdalRasters.restate(file), packing, cache)),
+                ForeignCoordinates.restate(FileMethods.restate(
+                        LostLetters.namedAsStored(
+                                ProductAttributes.restate(GdalRasters.restate(file), packing, cache), variables),
+                        file)),
                 variables,
                 cache);
         var directory = new ArrayDirectory(ProjectedPositions.addTo(
@@ -90,6 +95,7 @@ public final class CfFile {
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
         List<FileArray> chosen = selection.variables();
+        ArrayAttributes ofGroups = file.attributesSeenFrom(chosen.getFirst().group());
         if (isSample
                 && variables.isEmpty()
                 && chosen.stream()
@@ -124,7 +130,7 @@ public final class CfFile {
         FileIngestUnits inFile = granuleTime.isPresent()
                 ? FileIngestUnits.ofGranule(granule)
                 : CoarseTimes.settle(frame, dated, asks, draft, cache);
-        experiment = inFile.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
+        experiment = inFile.areTimeSteps() ? SeriesAttributes.experimentOf(ofGroups.withAsides()) : Experiment.UNKNOWN;
         timeSource = coverage.map(TimeCoverage::source).orElse(frame.timeNames());
 
         FileGeometry layout = FileGeometry.of(frame, inFile, cache);
@@ -154,7 +160,7 @@ public final class CfFile {
 
         var endStamps = new EndStamps(frame, inFile, shipped, draft);
         FileIngestUnits bounded = endStamps.settle(chosen, asks);
-        var describer = new VariableDescriber(directory, global, frame, bounded, draft.settled(), dataset, cache);
+        var describer = new VariableDescriber(directory, file, frame, bounded, draft.settled(), dataset, cache);
         List<FileArray> ofOneStepEach =
                 chosen.stream().filter(each -> !describer.isRunningTotal(each)).toList();
         List<Variable> described = describer.describe(chosen);
@@ -169,8 +175,10 @@ public final class CfFile {
                 levelOrder.variables(),
                 Accumulations.lengthOf(ofOneStepEach, frame, fileUnits)));
 
+        description = new FileDescriber(file, directory, frame, packing, cache).describe(chosen);
+
         var harmless = new HarmlessNames(shipped, draft.settled());
-        var constants = new SeriesConstants(directory, global, selection, harmless, cache);
+        var constants = new SeriesConstants(directory, ofGroups.overriddenBy(global), selection, harmless, cache);
         var sources = new FoundSources(directory, selection, fileDate);
         Set<String> held;
         if (isSample) {
@@ -197,6 +205,10 @@ public final class CfFile {
 
     public Experiment experiment() {
         return experiment;
+    }
+
+    public Description description() {
+        return description;
     }
 
     public int rows() {

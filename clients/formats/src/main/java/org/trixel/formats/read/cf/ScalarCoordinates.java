@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
@@ -51,13 +52,16 @@ final class ScalarCoordinates {
         this.global = global;
         hasBounds = fileUnits.timing() == Schema.Timing.BOUNDED;
         isSwath = fileUnits.isGranule();
-        candidates = directory.all().stream().filter(this::isSingleValue).toList();
+        candidates = directory.all().stream()
+                .filter(array -> isSingleValue(array, frame))
+                .toList();
     }
 
     List<ScalarCoordinate> of(FileArray variable, boolean isRunningTotal) throws IOException {
         // Without bounds, a sum's forecast period or its stated interval is all that tells its length.
         boolean isUnboundedSum = !hasBounds && !isRunningTotal && Accumulations.isSum(variable, frame);
-        List<FileArray> listed = directory.listedBy(variable).toList();
+        List<FileArray> listed = Stream.concat(directory.listedBy(variable), directory.listedIn(global, variable))
+                .toList();
         List<FileArray> axes = directory.axesOf(variable).toList();
         var scalars = new ArrayList<ScalarCoordinate>();
         for (FileArray scalar : candidates) {
@@ -85,7 +89,7 @@ final class ScalarCoordinates {
     }
 
     /** What runs along time or the positions is no scalar, even in a file of one step. */
-    private boolean isSingleValue(FileArray array) {
+    static boolean isSingleValue(FileArray array, CoordinateFrame frame) {
         boolean isSingle = switch (array.content()) {
             case FileArray.Numbers _ -> array.hasOneElement();
             case FileArray.Text _ -> true;

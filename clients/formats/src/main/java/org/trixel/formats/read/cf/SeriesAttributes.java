@@ -9,6 +9,7 @@ import java.util.Set;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.Variable.ScalarCoordinate;
 
 /**
  * Finds the attributes that identify a variable's series as a scalar coordinate would, by naming its ensemble member,
@@ -40,6 +41,9 @@ final class SeriesAttributes {
     private static final List<String> EXPERIMENT =
             List.of("experiment_id", "driving_experiment_id", "driving_experiment_name", "scenario");
 
+    /** The asides in which a TIFF's band and an ODIM image say what they show. */
+    private static final List<String> OF_A_QUANTITY = List.of("quantity", "product", "prodpar");
+
     /** Means, sums and instants are left to {@link SamplingFinder}, since files of one series often omit to say so. */
     private static final Set<String> STATISTICS =
             Set.of("maximum", "minimum", "median", "mode", "range", "variance", "standard_deviation");
@@ -68,6 +72,14 @@ final class SeriesAttributes {
             found.put("GRIB_stepType", stepType);
         }
         return found;
+    }
+
+    static List<ScalarCoordinate> quantityOf(FileArray variable) {
+        return OF_A_QUANTITY.stream()
+                .map(name -> new ScalarCoordinate(
+                        name, LongText.abbreviated(variable.attributes().text(ArrayAttributes.ASIDE + name))))
+                .filter(scalar -> !scalar.value().isEmpty())
+                .toList();
     }
 
     /** A decadal prediction's includes its start, since those of different years cover the same times. */

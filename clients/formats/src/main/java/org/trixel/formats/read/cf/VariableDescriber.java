@@ -9,6 +9,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayDimension;
+import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
@@ -27,7 +28,7 @@ import org.trixel.model.dataset.Variable.ScalarCoordinate;
  */
 record VariableDescriber(
         ArrayDirectory directory,
-        ArrayAttributes global,
+        ArrayFile file,
         CoordinateFrame frame,
         FileIngestUnits fileUnits,
         Reading reading,
@@ -35,31 +36,70 @@ record VariableDescriber(
         ChunkCache cache) {
 
     List<Variable> describe(List<FileArray> variables) throws IOException {
-        var scalars = new ScalarCoordinates(global, directory, frame, fileUnits, cache);
-        var otherLevels = new OtherLevels(directory, global, frame, fileUnits.isGranule(), cache);
+        ArrayAttributes global = file.attributesSeenFrom(variables.getFirst().group());
+        ArrayAttributes root = file.globalAttributes().without("coordinates");
         Function<FileArray, TimeSampling> samplingOf = fileUnits.areTimeSteps()
                 ? new SamplingFinder(global, frame, fileUnits, frame.calendar())::of
                 : _ -> TimeSampling.UNKNOWN;
         var described = new ArrayList<Variable>();
         for (FileArray variable : variables) {
             boolean isRunning = isRunningTotal(variable);
-            var identifying = new ArrayList<>(scalars.of(variable, isRunning));
+            var identifying = new ArrayList<>(scalarsOf(variable, root, isRunning));
+            identifying.addAll(widerScalarsOf(variable, root, identifying, isRunning));
             if (!reading.says(ReadingKey.IGNORE_LEVELS, "true")) {
-                identifying.addAll(otherLevels.of(variable, identifying));
                 // A namesake in another group may be a first guess, or of another band.
                 identifying.add(ScalarCoordinate.groupOf(
                         variable.name(), LongText.abbreviated(variable.group().replaceAll("^/|/$", ""))));
             }
             identifying.removeIf(scalar -> saysNothing(scalar, variable) && !wasStoredBeforeReadings(scalar, variable));
             identifying.removeIf(scalar -> isVouchedFor(scalar, variable));
-            described.add(new Variable(
+            var own = new Variable(
                     variable.name(),
-                    variable.attributes().text("units"),
+                    unitsOf(variable),
                     dimensionsOf(variable),
                     identifying,
-                    isRunning ? TimeSampling.RUNNING_TOTAL : samplingOf.apply(variable)));
+                    isRunning ? TimeSampling.RUNNING_TOTAL : samplingOf.apply(variable));
+            described.add(inDataset(variable)
+                    .map(stored -> LostLetters.asStored(own, stored))
+                    .orElse(own));
         }
         return List.copyOf(described);
+    }
+
+    private List<ScalarCoordinate> scalarsOf(FileArray variable, ArrayAttributes global, boolean isRunning)
+            throws IOException {
+        var found = new ArrayList<>(
+                new ScalarCoordinates(global, directory, frame, fileUnits, cache).of(variable, isRunning));
+        if (!reading.says(ReadingKey.IGNORE_LEVELS, "true")) {
+            found.addAll(new OtherLevels(directory, global, frame, fileUnits.isGranule(), cache).of(variable, found));
+        }
+        return found;
+    }
+
+    /**
+     * Those that only the variable's groups, the global {@code coordinates} or an aside give. Release 0.2 recorded none of
+     * these, so a dataset is held only to those that it has.
+     */
+    private List<ScalarCoordinate> widerScalarsOf(
+            FileArray variable, ArrayAttributes root, List<ScalarCoordinate> known, boolean isRunning)
+            throws IOException {
+        ArrayAttributes seen = file.attributesSeenFrom(variable.group()).withAsides();
+        var wider = new ArrayList<>(SeriesAttributes.quantityOf(variable));
+        if (!seen.equals(root)) {
+            wider.addAll(scalarsOf(variable, seen, isRunning));
+        }
+        wider.removeAll(known);
+        inDataset(variable)
+                .ifPresent(stored -> wider.removeIf(scalar -> stored.scalars().stream()
+                        .noneMatch(held -> held.name().equals(scalar.name()) && !known.contains(held))));
+        return wider;
+    }
+
+    /** Release 0.2 recorded none that were an aside. */
+    private String unitsOf(FileArray variable) {
+        boolean isWithout =
+                inDataset(variable).filter(stored -> stored.units().isEmpty()).isPresent();
+        return (isWithout ? variable.attributes() : variable.attributes().withAsides()).text("units");
     }
 
     boolean isRunningTotal(FileArray variable) {

@@ -168,6 +168,13 @@ public final class GribFile {
         if (fields.stream().anyMatch(field -> field.secondLevel().isPresent())) {
             attributes = attributes.with("second_levels", secondLevelsOf(fields));
         }
+        attributes = attributes.with(
+                ArrayAttributes.ASIDE + "typeOfGeneratingProcess",
+                fields.stream()
+                        .map(field -> String.valueOf(field.product().process()))
+                        .distinct()
+                        .sorted()
+                        .collect(Collectors.joining(" ")));
         var scalars = new ArrayList<String>();
         first.parameter().definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
         first.otherSurface().ifPresent(kind -> scalars.add(coordinates.scalar("second_surface", kind)));

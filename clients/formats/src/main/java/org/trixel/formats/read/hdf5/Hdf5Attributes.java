@@ -11,8 +11,6 @@ import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.EnumDataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
-import io.jhdf.object.datatype.StringData;
-import io.jhdf.object.datatype.VariableLength;
 import io.jhdf.object.message.AttributeInfoMessage;
 import io.jhdf.object.message.AttributeMessage;
 import io.jhdf.storage.HdfBackingStorage;
@@ -20,6 +18,7 @@ import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,13 @@ record Hdf5Attributes(HdfBackingStorage storage) {
 
     ArrayAttributes of(ObjectHeader header) {
         var values = new HashMap<String, List<Object>>();
-        for (AttributeMessage message : header.getMessagesOfType(AttributeMessage.class)) {
-            values.put(message.getName(), valuesOf(message));
+        List<AttributeMessage> messages = header.getMessagesOfType(AttributeMessage.class);
+        if (messages.stream().anyMatch(message -> Hdf5Text.hasLostLetters(message.getName()))) {
+            for (ByteBuffer bytes : HeaderMessages.all(AttributeMessage.MESSAGE_TYPE, storage, header.getAddress())) {
+                values.put(nameIn(bytes), valuesOf(new AttributeMessage(bytes, storage, new BitSet())));
+            }
+        } else {
+            messages.forEach(message -> values.put(message.getName(), valuesOf(message)));
         }
         for (AttributeInfoMessage dense : header.getMessagesOfType(AttributeInfoMessage.class)) {
             if (dense.getFractalHeapAddress() != Constants.UNDEFINED_ADDRESS) {
@@ -83,7 +87,14 @@ record Hdf5Attributes(HdfBackingStorage storage) {
         DataType type =
                 message.getDataType() instanceof EnumDataType labels ? labels.getBaseType() : message.getDataType();
         var values = new ArrayList<>();
-        if (isPlain(type)) {
+        if (Hdf5Text.isText(type)) {
+            Hdf5Text.split(
+                            type,
+                            message.getDataBuffer(),
+                            Math.toIntExact(message.getDataSpace().getTotalLength()),
+                            storage)
+                    .forEach(bytes -> values.add(Hdf5Text.decode(bytes)));
+        } else if (isPlain(type)) {
             flatten(decode(message, type), values);
         } else if (message.getName().equals(DIMENSION_LIST) && decode(message, type) instanceof Object[] axes) {
             for (Object scales : axes) {
@@ -102,10 +113,9 @@ record Hdf5Attributes(HdfBackingStorage storage) {
 
     private static boolean isPlain(DataType type) {
         return switch (type) {
-            case FixedPoint _, FloatingPoint _, StringData _ -> true;
+            case FixedPoint _, FloatingPoint _ -> true;
             case ArrayDataType array ->
                 array.getBaseType() instanceof FixedPoint || array.getBaseType() instanceof FloatingPoint;
-            case VariableLength list -> list.isVariableLengthString();
             default -> false;
         };
     }

@@ -1,19 +1,19 @@
 package org.trixel.formats.read.hdf5;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.jhdf.HdfFile;
 import io.jhdf.ObjectHeader;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.Group;
-import io.jhdf.api.Node;
 import io.jhdf.dataset.DatasetBase;
 import io.jhdf.exceptions.HdfException;
 import io.jhdf.nio.FileChannelFromSeekableByteChannel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,9 +68,9 @@ public final class Hdf5File {
     private static ArrayFile read(FileBytes bytes) {
         var file = new HdfFile(new FileChannelFromSeekableByteChannel(new StructureChannel(bytes)));
         bytes.require(0, file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress());
-        var groups = new HashMap<Long, Group>();
+        var groups = new HashMap<Long, String>();
         var found = new ArrayList<Dataset>();
-        collect(file, groups, found);
+        collect(file, "/", new Hdf5Links(file.getHdfBackingStorage()), groups, found);
         var reader = new Hdf5Attributes(file.getHdfBackingStorage());
         var datasets = new LinkedHashMap<Dataset, ArrayAttributes>();
         found.forEach(dataset -> datasets.put(dataset, reader.of(((DatasetBase) dataset).getHeader())));
@@ -81,40 +81,39 @@ public final class Hdf5File {
         datasets.forEach((dataset, attributes) -> {
             if (!attributes.text("NAME").startsWith(BARE_DIMENSION)) {
                 String name = dataset.getName().replace(RENAMED, "");
-                String group = dataset.getParent().getPath();
+                String group = requireNonNull(groups.get(dataset.getParent().getAddress()));
                 List<ArrayDimension> own = dimensions.of(dataset);
                 int[] lengths = own.stream().mapToInt(ArrayDimension::length).toArray();
                 arrays.add(
                         new FileArray(group, name, own, attributes, storage.contentOf(dataset, attributes, lengths)));
             }
         });
-        Supplier<Map<String, ArrayAttributes>> ofGroups =
-                Suppliers.memoize(() -> attributesOf(groups.values(), reader));
+        Supplier<Map<String, ArrayAttributes>> ofGroups = Suppliers.memoize(() -> attributesOf(groups, reader));
         boolean isNetcdf = Stream.concat(datasets.values().stream(), ofGroups.get().values().stream())
                         .anyMatch(attributes -> NETCDF_MARKS.stream().anyMatch(attributes::has))
                 || found.stream().anyMatch(dataset -> Hdf5Fill.isNetcdfDefault((DatasetBase) dataset));
         return new ArrayFile(isNetcdf ? "NetCDF-4" : "HDF5", arrays, ofGroups, bytes);
     }
 
-    /** A group that several paths lead to is listed once. */
-    private static void collect(Group group, Map<Long, Group> groups, List<Dataset> datasets) {
-        if (groups.putIfAbsent(group.getAddress(), group) != null) {
+    /** @param groups gets the path of each by its address, so one that several paths lead to is listed once */
+    private static void collect(
+            Group group, String path, Hdf5Links links, Map<Long, String> groups, List<Dataset> datasets) {
+        if (groups.putIfAbsent(group.getAddress(), path) != null) {
             return;
         }
-        for (Node child : new TreeMap<>(group.getChildren()).values()) {
+        links.childrenOf(group).forEach((name, child) -> {
             if (child instanceof Dataset dataset) {
                 datasets.add(dataset);
             } else if (child instanceof Group inner) {
-                collect(inner, groups, datasets);
+                collect(inner, path + name + "/", links, groups, datasets);
             }
-        }
+        });
     }
 
-    private static Map<String, ArrayAttributes> attributesOf(Collection<Group> groups, Hdf5Attributes reader) {
+    private static Map<String, ArrayAttributes> attributesOf(Map<Long, String> groups, Hdf5Attributes reader) {
         var byPath = new TreeMap<String, ArrayAttributes>();
-        for (Group group : groups) {
-            byPath.put(group.getPath(), reader.of(ObjectHeader.readObjectHeader(reader.storage(), group.getAddress())));
-        }
+        groups.forEach((address, path) ->
+                byPath.put(path, reader.of(ObjectHeader.readObjectHeader(reader.storage(), address))));
         return byPath;
     }
 }

@@ -1,21 +1,19 @@
 package org.trixel.formats.read.hdf5;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import io.jhdf.Constants;
 import io.jhdf.ObjectHeader;
 import io.jhdf.Utils;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.dataset.ContiguousDataset;
 import io.jhdf.dataset.DatasetBase;
-import io.jhdf.dataset.DatasetReader;
 import io.jhdf.dataset.chunked.ChunkedDatasetBase;
 import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.EnumDataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.OrderedDataType;
-import io.jhdf.object.datatype.StringData;
-import io.jhdf.object.datatype.VariableLength;
 import io.jhdf.object.message.DataTypeMessage;
 import io.jhdf.storage.HdfBackingStorage;
 import java.io.IOException;
@@ -45,7 +43,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
     FileArray.Content contentOf(Dataset dataset, ArrayAttributes attributes, int[] lengths) {
         DataType own = typeOf((DatasetBase) dataset);
         if (isOneString(dataset, own)) {
-            return new FileArray.Text(() -> String.join("", stringsOf(dataset)));
+            return new FileArray.Text(() -> joined(stringsOf(dataset)));
         }
         if (isListOfStrings(dataset, own)) {
             return new FileArray.Labels(() -> labelsOf(dataset));
@@ -89,19 +87,21 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
     }
 
     private static boolean isShortText(Dataset dataset, DataType type) {
-        boolean isText =
-                type instanceof StringData || (type instanceof VariableLength text && text.isVariableLengthString());
-        return isText && dataset.getSize() * type.getSize() <= FileArray.MAX_TEXT_BYTES;
+        return Hdf5Text.isText(type) && dataset.getSize() * type.getSize() <= FileArray.MAX_TEXT_BYTES;
     }
 
     private List<String> labelsOf(Dataset dataset) {
-        List<String> parts = Arrays.asList(stringsOf(dataset));
+        List<byte[]> parts = stringsOf(dataset);
         return Lists.partition(parts, parts.size() / dataset.getDimensions()[0]).stream()
-                .map(row -> String.join("", row))
+                .map(Hdf5Storage::joined)
                 .toList();
     }
 
-    private String[] stringsOf(Dataset dataset) {
+    private static String joined(List<byte[]> parts) {
+        return Hdf5Text.decode(Bytes.concat(parts.toArray(byte[][]::new)));
+    }
+
+    private List<byte[]> stringsOf(Dataset dataset) {
         DataType type = typeOf((DatasetBase) dataset);
         int count = Math.toIntExact(dataset.getSize());
         ByteBuffer stored = switch (dataset) {
@@ -113,7 +113,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
                 structure.readBufferFromAddress(flat.getDataAddress(), count * type.getSize());
             default -> ((DatasetBase) dataset).getDataBuffer();
         };
-        return (String[]) DatasetReader.readDataset(type, stored.order(ByteOrder.LITTLE_ENDIAN), count, structure);
+        return Hdf5Text.split(type, stored, count, structure);
     }
 
     private static ByteBuffer unwritten(DatasetBase dataset, int stringBytes, int count) {

@@ -6,11 +6,13 @@ import io.jhdf.storage.HdfBackingStorage;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Finds what jHDF does not keep of the messages in a dataset's header. It walks the
+ * Finds what jHDF does not keep of the messages in an object's header. It walks the
  * blocks of the object header (section IV.A.1 of the HDF5 format), which jHDF has verified by then.
  */
 final class HeaderMessages {
@@ -33,8 +35,15 @@ final class HeaderMessages {
                 .getObjectHeaderAddress();
     }
 
-    /** From the start of its body. */
     private static ByteBuffer find(int wanted, HdfBackingStorage structure, long headerAddress) {
+        return all(wanted, structure, headerAddress).stream()
+                .findFirst()
+                .orElseThrow(() -> UnreadableFile.damaged("a dataset has no type or no layout"));
+    }
+
+    /** Those of one type, each from the start of its body. */
+    static List<ByteBuffer> all(int wanted, HdfBackingStorage structure, long headerAddress) {
+        List<ByteBuffer> found = new ArrayList<>();
         ByteBuffer start = structure.readBufferFromAddress(headerAddress, 40);
         boolean isOld = start.get(0) == 1;
         int flags = start.get(5);
@@ -52,7 +61,7 @@ final class HeaderMessages {
             for (int at = 0; at + prefix < block.limit(); ) {
                 int type = isOld ? block.getShort(at) : block.get(at);
                 if (type == wanted) {
-                    return block.position(at + prefix).slice().order(ByteOrder.LITTLE_ENDIAN);
+                    found.add(block.position(at + prefix).slice().order(ByteOrder.LITTLE_ENDIAN));
                 }
                 if (type == CONTINUATION_MESSAGE) {
                     block.position(at + prefix);
@@ -63,6 +72,6 @@ final class HeaderMessages {
                 at += prefix + Short.toUnsignedInt(block.getShort(at + (isOld ? 2 : 1)));
             }
         }
-        throw UnreadableFile.damaged("a dataset has no type or no layout");
+        return found;
     }
 }

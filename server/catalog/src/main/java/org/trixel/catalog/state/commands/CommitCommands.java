@@ -183,6 +183,7 @@ final class CommitCommands {
             put(batch.setSerial(serial()).setVersion(version).build());
             new HintedCopyCommands(transition).index(batch);
         }
+        keepDescriptions(manifest);
         ManifestUnits units = new ManifestUnits(manifest, dataset.id(), serial());
         for (int unit = 0; unit < units.count(); unit++) {
             StoreKey key = units.keyOf(unit);
@@ -194,6 +195,12 @@ final class CommitCommands {
             transition.pendingWrites().put(key, units.recordOf(unit, version));
         }
         countIngested(units.count(), version);
+    }
+
+    void keepDescriptions(IngestManifest manifest) {
+        StoreKey prefix = CatalogTable.DESCRIPTIONS.key.and(dataset.id());
+        manifest.getDescriptionsList()
+                .forEach(description -> transition.pendingWrites().put(prefix.and(description.getKey()), description));
     }
 
     /** Removes the steps in a saved job's range that its result does not replace. */

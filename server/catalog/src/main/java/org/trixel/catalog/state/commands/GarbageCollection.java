@@ -143,6 +143,7 @@ final class GarbageCollection {
         clear(CatalogTable.UNITS.key.and(id), drop.getLastUnitRow(), _ -> {}).ifPresent(after::setLastUnitRow);
         clear(CatalogTable.BUCKET_STATISTICS.key.and(id), ByteString.EMPTY, _ -> {});
         clear(CatalogTable.TOMBSTONES.key.and(id), ByteString.EMPTY, _ -> {});
+        clear(CatalogTable.DESCRIPTIONS.key.and(id), ByteString.EMPTY, _ -> {});
         clear(CatalogTable.SAVES.key.and(id), ByteString.EMPTY, _ -> {});
         clear(CatalogTable.SAVE_IDS.key.and(id), ByteString.EMPTY, _ -> {});
         if (rowsLeft > 0) {

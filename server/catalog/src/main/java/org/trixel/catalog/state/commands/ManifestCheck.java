@@ -111,6 +111,11 @@ final class ManifestCheck {
                         || (manifest.getExperimentsCount() == manifest.getStepsCount()
                                 && !dataset.schema().isTimeless()),
                 "it must have an experiment for each time step, or none");
+        checkArgument(
+                (manifest.getUnitDescriptionsCount() == 0 || manifest.getUnitDescriptionsCount() == units.size())
+                        && manifest.getUnitDescriptionsList().stream()
+                                .allMatch(number -> number >= 0 && number <= manifest.getDescriptionsCount()),
+                "it must have one of its descriptions for each unit, or none");
         return units.size();
     }
 

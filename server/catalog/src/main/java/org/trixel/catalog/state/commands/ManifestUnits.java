@@ -60,6 +60,10 @@ final class ManifestUnits {
         if (manifest.getExperimentsCount() > 0) {
             record.setExperiment(manifest.getExperiments(index));
         }
+        if (manifest.getUnitDescriptionsCount() > 0 && manifest.getUnitDescriptions(index) > 0) {
+            record.setDescription(manifest.getDescriptions(manifest.getUnitDescriptions(index) - 1)
+                    .getKey());
+        }
         return record.build();
     }
 
@@ -67,12 +71,13 @@ final class ManifestUnits {
     void checkMayReplace(int index, UnitRecord older, WriteConflicts conflicts, Dataset dataset) {
         conflicts.checkUnit(older);
         if (manifest.getExperimentsCount() > 0
+                && !manifest.getReplacesExperiments()
                 && new Experiment(manifest.getExperiments(index)).contradicts(new Experiment(older.getExperiment()))) {
             throw new TrixelException(
                     ErrorCode.SCHEMA_MISMATCH,
                     "The ingest has the step %s of the experiment '%s', but dataset '%s' has it of '%s', so nothing was"
                             + " changed. Create a dataset for each experiment with --like; or, to replace the steps after"
-                            + " all, first remove them with `trixel delete %s --time START END`.",
+                            + " all, add --replace, or first remove them with `trixel delete %s --time START END`.",
                     dataset.schema().calendar().format(manifest.getSteps(index)),
                     manifest.getExperiments(index),
                     dataset.name(),

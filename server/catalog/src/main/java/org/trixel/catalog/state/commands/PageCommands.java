@@ -47,6 +47,7 @@ record PageCommands(StateTransition transition, DatasetCommands datasets) {
                     LeaseCommands.end(transition, UUID.fromString(page.getIngest()));
                     CommitCommands commits = new CommitCommands(transition, dataset);
                     new ManifestCheck(transition).check(page, dataset).forEach(commits::stage);
+                    commits.keepDescriptions(page);
                     commits.finish(transition.head().getVersion());
                     add(ingest, bulk, stage);
                     return 0;

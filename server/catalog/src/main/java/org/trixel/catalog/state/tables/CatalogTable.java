@@ -24,6 +24,8 @@ public enum CatalogTable {
     DELETE_IDS(7),
     /** Dataset, step or granule → {@code UnitRecord}, for live units only. */
     UNITS(8),
+    /** Dataset, key → {@code DescriptionProto}, until the dataset is dropped. */
+    DESCRIPTIONS(61),
     /** Serial, batch number → {@code BatchRecord}. */
     BATCHES(9),
     /** See {@link TimeIndex}. */

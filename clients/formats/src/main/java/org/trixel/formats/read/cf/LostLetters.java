@@ -1,0 +1,66 @@
+package org.trixel.formats.read.cf;
+
+import com.google.common.collect.Streams;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.dataset.Variable.Dimension;
+import org.trixel.model.dataset.Variable.ScalarCoordinate;
+
+/**
+ * Lets a dataset of release 0.2 take the next files of its series. That release read HDF5's text as ASCII, and so
+ * recorded U+FFFD for each byte of any other letter.
+ */
+final class LostLetters {
+    private static final char LOST = '\uFFFD';
+
+    private LostLetters() {}
+
+    /** @param wanted the names of the dataset's variables */
+    static List<FileArray> namedAsStored(List<FileArray> arrays, List<String> wanted) {
+        return arrays.stream()
+                .map(array -> new FileArray(
+                        array.group(),
+                        asStored(array.name(), wanted),
+                        array.dimensions(),
+                        array.attributes(),
+                        array.content()))
+                .toList();
+    }
+
+    static Variable asStored(Variable found, Variable stored) {
+        List<String> words = Streams.concat(
+                        Stream.of(stored.units()),
+                        stored.dimensions().stream().flatMap(each -> Stream.of(each.name(), each.meaning())),
+                        stored.scalars().stream().flatMap(each -> Stream.of(each.name(), each.value())))
+                .toList();
+        return new Variable(
+                found.name(),
+                asStored(found.units(), words),
+                found.dimensions().stream()
+                        .map(each -> new Dimension(
+                                asStored(each.name(), words), each.values(), asStored(each.meaning(), words)))
+                        .toList(),
+                found.scalars().stream()
+                        .map(each -> new ScalarCoordinate(asStored(each.name(), words), asStored(each.value(), words)))
+                        .toList(),
+                found.sampling());
+    }
+
+    private static String asStored(String text, List<String> stored) {
+        return stored.stream()
+                .filter(word -> word.indexOf(LOST) >= 0)
+                .filter(word -> wasReadAs(word, text, StandardCharsets.UTF_8)
+                        || wasReadAs(word, text, StandardCharsets.ISO_8859_1))
+                .findFirst()
+                .orElse(text);
+    }
+
+    private static boolean wasReadAs(String word, String text, Charset written) {
+        return written.newEncoder().canEncode(text)
+                && word.equals(new String(text.getBytes(written), StandardCharsets.US_ASCII));
+    }
+}

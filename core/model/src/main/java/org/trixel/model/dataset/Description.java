@@ -1,0 +1,98 @@
+package org.trixel.model.dataset;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * All that a file says of itself, less what is known to be harmless. Each unit keeps its file's, and is replaced unasked
+ * only from a file with the same. No list of the attributes that tell two series apart could be whole.
+ *
+ * @param facts each value by its <i>place</i>: {@code :attribute} for a global one, {@code owner:attribute} for a variable's
+ *     or a group's, and the bare name of an array with a single value
+ */
+public record Description(ImmutableSortedMap<String, String> facts) {
+    private static final int MAX_LETTERS = 100;
+    private static final int LETTERS_SHOWN = 80;
+    private static final int MAX_TOTAL_LETTERS = 16_384;
+
+    private static final String EXCESS = " further attributes";
+
+    /** A gap here costs a {@code --replace}, and an item too many may cost data. */
+    private static final Pattern HARMLESS = Pattern.compile("(?s)(crs|spatial_ref)|.*:(?i:"
+            + String.join(
+                    "|",
+                    // When, where and by which tool the file was written.
+                    "history(_of_appended_files)?|tracking_id|uuid|NCO|nco_\\w+|CD[IO]|cdo_\\w+|Conventions|host(name)?",
+                    "logname|username|date_(created|modified|issued|metadata_modified)|created|timestamp",
+                    "(file_?)?(creation|production|generation|processing)_?(date|time|date_?time)|netcdf_version_id",
+                    // How values are stored. A leading underscore is reserved to the formats' libraries.
+                    "_\\w+|scale_factor|add_offset|missing_value|valid_(min|max|range)|least_significant_digit",
+                    "(?-i:DIMENSION_LIST|REFERENCE_LIST|DimensionNames)",
+                    // What follows from the values, or from which steps and cells the file has.
+                    "actual_(min|max|range)|STATISTICS_\\w+|time_coverage_(start|end|duration)|geospatial_(lat|lon)_\\w+",
+                    // What the dataset's schema holds every file to.
+                    "coordinates|grid_mapping",
+                    // WRF's, which change when one run is restarted.
+                    "(?-i:START_DATE|JULYR|JULDAY|GMT)")
+            + ")");
+
+    /** Leaves out what is harmless or empty, and abbreviates the rest. */
+    public static Description of(Map<String, String> said) {
+        SortedMap<String, String> kept = new TreeMap<>();
+        SortedMap<String, String> excess = new TreeMap<>();
+        long letters = 0;
+        for (var fact : new TreeMap<>(said).entrySet()) {
+            if (!fact.getValue().isEmpty() && !HARMLESS.matcher(fact.getKey()).matches()) {
+                String place = abbreviated(fact.getKey());
+                String value = abbreviated(fact.getValue());
+                // The checksum of an excess sorts first and takes no room, so a description of a description is the
+                // same.
+                letters += place.equals(EXCESS) ? 0 : place.length() + value.length();
+                (letters <= MAX_TOTAL_LETTERS ? kept : excess).put(place, value);
+            }
+        }
+        if (!excess.isEmpty()) {
+            kept.put(EXCESS, checksumOf(excess.toString()));
+        }
+        return new Description(ImmutableSortedMap.copyOfSorted(kept));
+    }
+
+    /** That of a file that {@code export} wrote, whose steps may come from many files. */
+    public static Description ofExport(String dataset) {
+        return of(Map.of("exported dataset", dataset));
+    }
+
+    /** The places where the two differ, or only one says anything. */
+    public List<String> differencesFrom(Description other) {
+        return Sets.union(facts.keySet(), other.facts.keySet()).stream()
+                .filter(place -> !at(place).equals(other.at(place)))
+                .toList();
+    }
+
+    /** Empty if the file says nothing there. */
+    public String at(String place) {
+        return facts.containsKey(place) ? String.valueOf(facts.get(place)) : "";
+    }
+
+    /** Python's client abbreviates alike. */
+    private static String abbreviated(String text) {
+        return text.codePointCount(0, text.length()) <= MAX_LETTERS
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, LETTERS_SHOWN)) + "... " + checksumOf(text);
+    }
+
+    private static String checksumOf(String text) {
+        return "#"
+                + Hashing.sha256()
+                        .hashString(text, StandardCharsets.UTF_8)
+                        .toString()
+                        .substring(0, 12);
+    }
+}

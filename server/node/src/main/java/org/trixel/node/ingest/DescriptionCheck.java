@@ -1,0 +1,83 @@
+package org.trixel.node.ingest;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Description;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DescriptionWire;
+import org.trixel.protocol.v1.DescriptionProto;
+import org.trixel.protocol.v1.IngestManifest;
+
+/** Compares the {@link Description} of each new unit with that of the stored one that it would replace. */
+record DescriptionCheck(IngestRegistry registry, Dataset dataset) {
+    private static final int DIFFERENCES_SHOWN = 5;
+
+    /** For the first of the manifest's units that differs. */
+    Optional<TrixelException> refusalOf(IngestManifest manifest) {
+        LongFunction<DescriptionProto> inCatalog = key -> registry.description(dataset.id(), key);
+        // For each new description, the stored one that it was last found to fit.
+        long[] fitting = new long[manifest.getDescriptionsCount()];
+        for (int unit = 0; unit < manifest.getUnitDescriptionsCount(); unit++) {
+            int index = manifest.getUnitDescriptions(unit) - 1;
+            long storedKey = index < 0 ? 0 : registry.descriptionReplacedBy(dataset.id(), manifest, unit);
+            if (storedKey == 0 || storedKey == fitting[index]) {
+                continue;
+            }
+            Description stored = DescriptionWire.decode(inCatalog.apply(storedKey), inCatalog);
+            Description given = DescriptionWire.decode(
+                    manifest.getDescriptions(index),
+                    key -> Iterables.find(manifest.getDescriptionsList(), each -> each.getKey() == key));
+            if (!given.equals(stored) && !given.equals(Description.ofExport(dataset.name()))) {
+                return Optional.of(refusal(nameOf(manifest, unit), stored, given));
+            }
+            fitting[index] = storedKey;
+        }
+        return Optional.empty();
+    }
+
+    private TrixelException refusal(String unit, Description stored, Description given) {
+        List<String> places = stored.differencesFrom(given);
+        return new TrixelException(
+                ErrorCode.SCHEMA_MISMATCH,
+                "Dataset '%s' already has %s, from a file that described itself otherwise: %s%s. Nothing was ingested. If the"
+                        + " new data is of another series, such as another member or experiment, create a dataset for it"
+                        + " with --like. To discard what is stored, add --replace.",
+                dataset.name(),
+                unit,
+                places.stream()
+                        .limit(DIFFERENCES_SHOWN)
+                        .map(place -> "%s was %s, and is now %s"
+                                .formatted(nameOf(place), quoted(stored.at(place)), quoted(given.at(place))))
+                        .collect(Collectors.joining("; ")),
+                places.size() > DIFFERENCES_SHOWN
+                        ? places.stream()
+                                .skip(DIFFERENCES_SHOWN)
+                                .limit(4 * DIFFERENCES_SHOWN)
+                                .map(DescriptionCheck::nameOf)
+                                .collect(Collectors.joining(", ", "; among the other differences are ", ""))
+                        : "");
+    }
+
+    private String nameOf(IngestManifest manifest, int unit) {
+        if (manifest.getGranulesCount() > 0) {
+            return "a granule '%s'".formatted(manifest.getGranules(unit));
+        }
+        return dataset.schema().isTimeless()
+                ? "its cells"
+                : "the step " + dataset.schema().calendar().format(manifest.getSteps(unit));
+    }
+
+    private static String nameOf(String place) {
+        return place.replaceFirst("^[: ]", "");
+    }
+
+    private static String quoted(String value) {
+        return value.isEmpty() ? "absent" : "'" + value + "'";
+    }
+}
