@@ -63,10 +63,10 @@ def test_a_scenario_continues_the_historical_run_but_does_not_replace_another(mi
     mirror.load("cmip", run("historical", [0, 1], 1), run("ssp126", [2, 3], 10))
     later, other = run("ssp585", [4], 1000), run("ssp585", [3], 100)
     message = refused(mirror, "cmip", later, other)
-    assert all(part in message for part in ("'ssp585'", "'ssp126'", "2016-01-04", "delete cmip --time")), message
+    assert all(part in message for part in ("'ssp585'", "'ssp126'", "2016-01-04", "--replace")), message
     assert total(mirror, "cmip") == 6 * (1 + 1 + 10 + 10)
 
-    mirror.ingest("cmip", run("ssp126", [1, 2], 20))  # reprocessed, and overlapping the historical run
+    mirror.ingest("cmip", run("ssp126", [1, 2], 20), replace=True)  # reprocessed, and overlapping the historical run
     mirror.delete("cmip", time=("2016-01-04", "2016-01-05"))
     mirror.ingest("cmip", other)
     assert total(mirror, "cmip") == 6 * (1 + 20 + 20 + 100)
@@ -94,7 +94,7 @@ def test_other_runs_that_only_global_attributes_name_are_refused(mirror, tmp_pat
     each_of(cases, check)
 
 
-def test_a_new_version_of_a_product_replaces_the_old(mirror, tmp_path):
+def test_a_new_version_of_a_product_replaces_the_old_if_asked(mirror, tmp_path):
     cases = {
         "observed": ({"source_id": "GPCP-2-3"}, {"source_id": "GPCP-3-1"}),
         "unnamed": ({"experiment_id": "ssp126"}, {}),
@@ -104,7 +104,8 @@ def test_a_new_version_of_a_product_replaces_the_old(mirror, tmp_path):
     def check(name):
         old, new = (steps(tmp_path / f"{name}{i}.nc", [0], value=i, **cases[name][i]) for i in (0, 1))
         mirror.load(name, old)
-        mirror.ingest(name, new)
+        assert "--replace" in mirror.cluster.call("ingest", name, new).failed()
+        mirror.ingest(name, new, replace=True)
 
     each_of(cases, check)
 

@@ -152,7 +152,7 @@ def test_what_the_first_data_left_unsaid_is_asked_for(store):
     store.ingest("unsaid", means.assign(pr=means.pr.drop_attrs(deep=False)), create=True)
     with pytest.raises(tx.Refused, match="did not say"):
         store.ingest("unsaid", means)
-    assert store.ingest("unsaid", means, stamps="as-given")["replaced"] == 3
+    assert store.ingest("unsaid", means, stamps="as-given", replace=True)["replaced"] == 3
     totals = monthly_sums().drop_vars("time_bnds")
     with pytest.raises(tx.Refused, match="start again"):
         store.ingest("totals", totals, create=True, totals={"pr": "running"})

@@ -64,7 +64,7 @@ class Archive:
         dataset.halo_millimetres, dataset.halo_milliseconds = distance, duration
 
     def ingest(self, name, *files, version=None, **hints):
-        """Any hints override the dataset's, for these files. `replace=True` lets a namesake replace a granule."""
+        """Any hints override the dataset's, for these files. `replace=True` replaces namesakes and other experiments."""
         replaces_namesakes = hints.pop("replace", False)
         dataset = self.dataset(name)
         hints = ({"time": None, "timeless": False} if {"time", "timeless"} & set(hints) else {}) | hints
@@ -79,7 +79,10 @@ class Archive:
         before = dataset.live_at(self.version if version is None else version - 1)
         for unit in units:
             older = before.get(unit.key, unit)
-            require(may_replace(unit.experiment, older.experiment), "a step is there already, of another experiment")
+            require(
+                replaces_namesakes or may_replace(unit.experiment, older.experiment),
+                "a step is there already, of another experiment",
+            )
             require(replaces_namesakes or not unit.is_namesake_of(older), "a granule of that name has other times")
         return {
             "version": self._commit(dataset, {unit.key: unit for unit in units}, version),

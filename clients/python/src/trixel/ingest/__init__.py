@@ -1,6 +1,7 @@
 """Stores files, through the command and its readers, and datasets that are in memory."""
 
 import os
+import shutil
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -10,11 +11,13 @@ import xarray as xr
 from trixel import command
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
-from trixel.ingest import in_memory
+from trixel.ingest import as_file, conventions, in_memory, variables
+from trixel.ingest.positions import unfit
 
 Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
 _ONLY_FOR_CREATE = {"like", "variables", "halo_km", "halo_time", "force", "reading", "restart"}
+_NOT_FOR_INSPECT = {"halo_km", "halo_time", "force", "timeout"}
 _ONLY_FOR_INGEST = {"replace", "incremental", "commit_every", "keep_last"}
 
 
@@ -24,13 +27,37 @@ def store(
     if not (name.isascii() and name.isidentifier()):
         raise bad_argument(f"{name!r} cannot name a dataset. Use letters, digits and _, and start with no digit.")
     if isinstance(data, xr.Dataset):
-        return in_memory.store(catalog, name, data, is_new, granule, options)
+        try:
+            return in_memory.store(catalog, name, data, is_new, granule, options)
+        except conventions.Unusual as trait:
+            if not shutil.which("trixel"):
+                raise unfit(f"only the trixel command can read it, since {trait}. Add that command to PATH") from None
+        return _store_as_file(catalog, name, data, is_new, granule, options)
     paths: list[Any] = list(data) if isinstance(data, Iterable) and not isinstance(data, str) else [data]
     if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
         raise bad_argument("Give ingest a path, a list of paths, or an xarray.Dataset.")
     if granule is not None:
         raise bad_argument("A file's granule is named by the file. Give granule only with an xarray.Dataset.")
     return _store_files(catalog, name, [str(Path(path).expanduser().absolute()) for path in paths], is_new, options)
+
+
+def _store_as_file(
+    catalog: Catalog, name: str, data: xr.Dataset, is_new: bool, granule: str | None, options: Mapping[str, Any]
+) -> dict[str, Any]:
+    with as_file.written(data, granule) as path:
+        if is_new:
+            reading = {key: options[key] for key in options.keys() - _ONLY_FOR_INGEST - _NOT_FOR_INSPECT}
+            found = command.run("inspect", str(path), *command.flags(reading))
+            is_swath, names = found["geometry"] == "swath", [each["name"] for each in found["variables"]]
+        else:
+            known = catalog.describe(name).message.dataset
+            is_swath, names = known.HasField("swath"), [each.name for each in known.variables]
+        in_memory.check_granule(granule, is_swath=is_swath)
+        decoded = xr.decode_cf(data, decode_timedelta=False)
+        for array in (decoded[each] for each in names if each in decoded):
+            if array.attrs.keys() & {"valid_range", "valid_min", "valid_max"}:
+                variables.check_range(array, array.values)
+        return _store_files(catalog, name, [str(path)], is_new, options)
 
 
 def _store_files(

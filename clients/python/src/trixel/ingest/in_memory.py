@@ -15,7 +15,8 @@ from trixel import times
 from trixel.boxes import boxes
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
-from trixel.ingest import variables
+from trixel.ingest import conventions, variables
+from trixel.ingest.description import facts_of
 from trixel.ingest.metadata import metadata_of
 from trixel.ingest.positions import Positions, unfit
 from trixel.rpc import bulk_upload
@@ -27,30 +28,37 @@ from trixel.v1.model_pb2 import DatasetProto, HaloProto
 
 _OPTIONS = "variables halo_km halo_time force replace timeless swath latitude longitude time timeout".split()
 _OPTIONS += ["totals", "restart", "stamps"]
+_COORDINATES = ("latitude", "longitude", "time")
 _LENGTH = r"\d{1,9}[smhd]"
 _RESTART = re.compile(rf"never|falls|(?!0)({_LENGTH}|([1-9]\d? ?)?(month|year)s?)(\+{_LENGTH})?")
 _SLAB_BYTES = 2 << 20
+# NetCDF's, which xarray leaves in the cells that were never written.
+_DEFAULT_FILL = np.float32(9.969209968386869e36)
 _ALL = slice(None)
 
 
 def store(
     catalog: Catalog, name: str, data: xr.Dataset, is_new: bool, granule: str | None, options: Mapping[str, Any]
 ) -> dict[str, Any]:
-    if unknown := options.keys() - _OPTIONS:
-        raise bad_argument(f"'{unknown.pop()}' is no option for data in memory. There are: {', '.join(_OPTIONS)}.")
+    """Raises `conventions.Unusual`, having changed nothing, if only the command can read it."""
     known = None if is_new else catalog.describe(name).message.dataset
+    reading = dict(known.reader_options) if known else {}
+    conventions.check_layout(data, {**reading, **options})
+    named = {role: reading[role] for role in _COORDINATES if reading.get(role) in data.variables}
     positions = Positions(
         xr.decode_cf(data, decode_timedelta=False),
-        options,
+        {**named, **options},
         is_timeless=known.timing == "TIMELESS" if known else bool(options.get("timeless")),
         is_swath=bool(options.get("swath") or (known and known.reader_options.get("swath") == "true")),
     )
-    if positions.schema.HasField("swath") != bool(granule):
-        raise bad_argument("A swath in memory needs a granule, the name by which it is replaced. A grid takes none.")
+    check_granule(granule, is_swath=positions.schema.HasField("swath"))
     chosen = options.get("variables") or variables.names_in(positions)
     names = (
         [each.name for each in known.variables] if known else chosen.split(",") if isinstance(chosen, str) else chosen
     )
+    conventions.check_meaning(positions, names, _totals(options))
+    if unknown := options.keys() - _OPTIONS:
+        raise bad_argument(f"'{unknown.pop()}' is no option for data in memory. There are: {', '.join(_OPTIONS)}.")
     cells = _Cells(positions, variables.schema_of(positions, names, known, _totals(options), options.get("stamps")))
     if known is None:
         # Refused values must not leave an empty dataset behind.
@@ -58,15 +66,20 @@ def store(
         _create(catalog, name, cells, options)
         known = catalog.describe(name).message.dataset
     timeout = times.duration_millis(options["timeout"]) / 1000 if "timeout" in options else None
-    steps = positions.steps
+    steps, replace = positions.steps, bool(options.get("replace"))
     values = sum(positions.data[name].size for name in names)
     if len(steps) > bulk_upload.MAX_PART_STEPS or (len(steps) > 1 and values >= 2 * bulk_upload.MIN_PART_VALUES):
         lanes = bulk_upload.list_lanes(catalog.federation)
         if lanes.lanes and len(runs := bulk_upload.divide(steps, values // len(steps), lanes)) > 1:
             parts = [partial(cells.requests, run) for run in runs]
-            return bulk_upload.BulkUpload(catalog.federation, known, timeout, lanes).run(parts)
-    upload = Upload(catalog.federation, known, timeout, may_replace_namesake=bool(options.get("replace")))
+            return bulk_upload.BulkUpload(catalog.federation, known, timeout, lanes, replace=replace).run(parts)
+    upload = Upload(catalog.federation, known, timeout, may_replace_namesake=replace)
     return upload.run(cells.source(granule), cells.slabs, math.prod(cells.shape))
+
+
+def check_granule(granule: str | None, *, is_swath: bool) -> None:
+    if is_swath != bool(granule):
+        raise bad_argument("A swath in memory needs a granule, the name by which it is replaced. A grid takes none.")
 
 
 def _totals(options: Mapping[str, Any]) -> Mapping[str, str]:
@@ -81,6 +94,7 @@ def _create(catalog: Catalog, name: str, cells: "_Cells", options: Mapping[str, 
     )
     metadata = metadata_of(cells.positions, (each.name for each in cells.schema.variables))
     reading = {option: "true" for option in ("timeless", "swath") if options.get(option)}
+    reading |= {role: str(options[role]) for role in _COORDINATES if options.get(role)}
     if "running" in _totals(options).values() and (cells.schema.timing == "INSTANTS" or "restart" in options):
         if not _RESTART.fullmatch(str(options.get("restart"))):
             raise bad_argument(
@@ -103,6 +117,7 @@ class _Cells:
         self._arrays = [positions.data[each.name] for each in schema.variables]
         if not self._arrays or 0 in self.shape:
             raise unfit("it has no cells, or no variable with a number for each")
+        self._facts = facts_of(positions, [each.name for each in schema.variables])
         self._cells_at_once = _SLAB_BYTES // (16 + 8 * sum(each.size // math.prod(self.shape) for each in self._arrays))
 
     def source(self, granule: str | None, steps: slice = _ALL) -> SlabSourceProto:
@@ -115,6 +130,7 @@ class _Cells:
             steps=self.positions.steps[steps].astype("<i8").tobytes(),
             bounds=self.positions.bounds[steps].astype("<i8").tobytes(),
             granule=granule,
+            said=SlabSourceProto.Said(facts=self._facts),
             experiment="" if granule else str(self.positions.data.attrs.get("experiment_id", "")).lower(),
         )
 
@@ -145,13 +161,8 @@ class _Cells:
         """A row of the box's values for each combination of the further dimensions."""
         dimensions = self.positions.dimensions
         part = array.variable[dict(zip(dimensions, box, strict=True))].load().transpose(..., *dimensions).values
-        low, high = map(np.float64, variables.valid_range(array))
-        if (low, high) != (-np.inf, np.inf) and (
-            outside := part[((part < low) | (part > high)) & np.isfinite(part)]
-        ).size:
-            raise unfit(
-                f"'{array.name}' has the value {outside[0]}, outside its valid range of {low:g} to {high:g}."
-                " Mask such values with where(), or remove the range from its attributes"
-            )
+        if part.dtype.kind == "f" and "_FillValue" not in array.encoding and (unwritten := part == _DEFAULT_FILL).any():
+            part = np.where(unwritten, np.nan, part)
+        variables.check_range(array, part)
         layers = math.prod(part.shape[: part.ndim - len(dimensions)])
         return part.astype("<f4" if np.can_cast(part.dtype, np.float32) else "<f8", copy=False).reshape(layers, -1)

@@ -37,15 +37,15 @@ class Positions:
     """
 
     def __init__(self, data: xr.Dataset, options: Mapping[str, Any], *, is_timeless: bool, is_swath: bool) -> None:
-        self._latitude = options.get("latitude") or _position(data, "latitude", "lat", "north")
-        self._longitude = options.get("longitude") or _position(data, "longitude", "lon", "east")
+        self.latitude = options.get("latitude") or _position(data, "latitude", "lat", "north")
+        self.longitude = options.get("longitude") or _position(data, "longitude", "lon", "east")
         self.time = None if is_timeless else options.get("time") or _time(data)
-        self.names = {self._latitude, self._longitude, self.time} - {None}
+        self.names = {self.latitude, self.longitude, self.time} - {None}
         if absent := self.names - data.variables.keys():
             raise unfit(f"it has no variable '{absent.pop()}'")
         self.data = data
         self.schema = DatasetProto(timing="TIMELESS" if is_timeless else "INSTANTS", calendar="STANDARD")
-        self.space = tuple(dict.fromkeys(data[self._latitude].dims + data[self._longitude].dims))
+        self.space = tuple(dict.fromkeys(data[self.latitude].dims + data[self.longitude].dims))
         self.dimensions = self.space
         self.per_cell: dict[str, NDArray[Any]] = {}
         self.steps: Integers = np.zeros(1, np.int64)
@@ -75,7 +75,7 @@ class Positions:
     def _find_grid(self) -> None:
         if self.time is not None:
             self._find_steps()
-        latitude, longitude = self.data[self._latitude], self.data[self._longitude]
+        latitude, longitude = self.data[self.latitude], self.data[self.longitude]
         if latitude.ndim == longitude.ndim == 1 and len(self.space) == 2:
             rows, columns = _axis(latitude), (_axis(longitude) + HALF_TURN) % TURN - HALF_TURN
             if all(2 <= len(axis) == len(np.unique(axis)) for axis in (rows, columns)) and (abs(rows) <= POLE).all():
@@ -130,8 +130,7 @@ class Positions:
 
     def _cell_positions(self, has_time: Any) -> dict[str, NDArray[Any]]:
         latitudes, longitudes = (
-            self._on_cells(name, self.data[name].values.astype(np.float64))
-            for name in (self._latitude, self._longitude)
+            self._on_cells(name, self.data[name].values.astype(np.float64)) for name in (self.latitude, self.longitude)
         )
         is_placed = has_time & (abs(latitudes) <= 90) & np.isfinite(longitudes)
         eastward = (np.rint(np.where(is_placed, longitudes, 0) * MICRO) + HALF_TURN) % TURN

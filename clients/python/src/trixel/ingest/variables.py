@@ -6,14 +6,23 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 
+from trixel.ingest.description import text_of
 from trixel.ingest.positions import Positions, unfit
 from trixel.v1.model_pb2 import DatasetProto
 
 _RUNNING_TOTAL = "running total"
 _DAY_MILLIS = 86_400_000
 _OF_ONE_FILE = {"crs", "spatial_ref", "expver", "step", "year", "month", "day", "hour", "dayofyear", "season"}
-_OF_A_SERIES = ("variant_label", "source_id", "frequency")
+_MEMBER = (
+    "variant_label driving_variant_label driving_model_ensemble_member realization ensemble_member ensemble_member_id"
+    " member_id"
+).split()
+_MEMBER_INDICES = ["realization_index", "initialization_index", "physics_index", "forcing_index"]
+_OF_A_MEMBER = ["initialization_method", "physics_version", "frequency"]
+_MODEL = ["source_id", "model_id", "driving_source_id", "driving_model_id", "cmip6_source_id"]
+_EXPERIMENT = ["experiment_id", "driving_experiment_id", "driving_experiment_name", "scenario"]
 
 
 def names_in(positions: Positions) -> list[str]:
@@ -79,6 +88,11 @@ def _lie_on_edges(positions: Positions) -> bool:
     )
 
 
+def methods_in_time(positions: Positions, array: xr.DataArray) -> list[str]:
+    in_time = rf"\b(?:time|{re.escape(str(positions.time).lower())})\s*:\s*(?:\w+:\s*)*(\w+)"
+    return re.findall(in_time, str(array.attrs.get("cell_methods", "")).lower())
+
+
 def _variable(
     positions: Positions, name: str, stored: DatasetProto.Variable | None, totals: str | None
 ) -> DatasetProto.Variable:
@@ -89,8 +103,7 @@ def _variable(
         if axis.dtype.kind not in "iuf":
             raise unfit(f"the coordinate '{dimension}' does not hold numbers. Give it some, or select one value")
         variable.dimensions.add(name=str(dimension), values=axis.values.tolist(), meaning=axis.attrs.get("units"))
-    in_time = rf"\b(?:time|{re.escape(str(positions.time))}): (?:\w+: )*(\w+)"
-    methods = re.findall(in_time, array.attrs.get("cell_methods", ""))
+    methods = methods_in_time(positions, array)
     is_swath = positions.schema.HasField("swath")
     variable.time_method = "" if is_swath else " then ".join(dict.fromkeys(methods))
     is_sum = methods[-1:] == ["sum"] or array.attrs.get("GRIB_stepType") == "accum"
@@ -103,31 +116,55 @@ def _variable(
         # Which attributes identify the series was settled when the dataset was created.
         wanted = [each.name for each in stored.scalars]
     else:
-        wanted = list(_OF_A_SERIES if _OF_A_SERIES[0] in stated else ())
+        wanted = _of_the_series(positions.data.attrs)
         wanted += ["statistic"] if stated.get("statistic") not in ("mean", "sum", "point") else []
-    found = {key: str(stated[key]) for key in wanted if key in stated}
+    found = {key: text_of(stated[key]) for key in wanted if key in stated}
     # A granule says all manner of things about itself, such as its orbit.
-    found |= {key: value for key, value in _scalars(array).items() if key in wanted or not is_swath}
+    found |= {key: value for key, value in _scalars(array, stored).items() if key in wanted or not is_swath}
     for key, value in found.items():
         variable.scalars.add(name=key, value=value)
     return variable
 
 
-def _scalars(array: xr.DataArray) -> dict[str, str]:
+def _of_the_series(attributes: Mapping[str, Any]) -> list[str]:
+    member = [key for key in _MEMBER if key in attributes][:1] or [key for key in _MEMBER_INDICES if key in attributes]
+    if member:
+        return member + _OF_A_MEMBER + _MODEL
+    return [*_MODEL] if attributes.keys() & _EXPERIMENT else []
+
+
+def _scalars(array: xr.DataArray, stored: DatasetProto.Variable | None) -> dict[str, str]:
     """Its scalar coordinates, such as a level or an ensemble member, as in {"height": "2 m"}."""
     found = {}
     for name, each in array.coords.items():
         is_of_one_file = name in _OF_ONE_FILE or "grid_mapping_name" in each.attrs
-        if each.ndim == 0 and each.dtype.kind in "iufU" and not is_of_one_file:
-            value, units = each.values[()], each.attrs.get("units", "1")
-            text = np.format_float_positional(value, trim="-") if each.dtype.kind == "f" else str(value)
-            found[each.attrs.get("standard_name", str(name))] = text if units == "1" else f"{text} {units}".strip()
+        if each.ndim or is_of_one_file:
+            continue
+        key, units = each.attrs.get("standard_name", str(name)), each.attrs.get("units", "1")
+        # Release 0.2 recorded only numbers and numpy's own strings, so a dataset may lack the others.
+        is_held = not stored or any(scalar.name == key for scalar in stored.scalars)
+        if each.dtype.kind in "iufU" or (is_held and isinstance(each.values.item(), str | bytes | bool)):
+            text = text_of(each.values.astype(int) if each.dtype == bool else each.values)
+            found[key] = text if units == "1" else f"{text} {units}".strip()
     return found
+
+
+def check_range(array: xr.DataArray, values: NDArray[Any]) -> None:
+    """Refuses any of these, which are some of its values, that lies outside its valid range."""
+    low, high = map(np.float64, valid_range(array))
+    if (low, high) != (-np.inf, np.inf) and (
+        outside := values[((values < low) | (values > high)) & np.isfinite(values)]
+    ).size:
+        raise unfit(
+            f"'{array.name}' has the value {outside[0]}, outside its valid range of {low:g} to {high:g}."
+            " Mask such values with where(), or remove the range from its attributes"
+        )
 
 
 def valid_range(array: xr.DataArray) -> tuple[float, float]:
     """In the terms of its values. xarray unpacks those, and leaves a range that was stated for the packed integers."""
-    low, high = np.ravel(array.attrs.get("valid_range", (-np.inf, np.inf)))[[0, -1]]
+    stated = array.attrs.get("valid_range", (-np.inf, np.inf))
+    low, high = np.ravel(re.split(r"[\s,]+", stated.strip("[]() ")) if isinstance(stated, str) else stated)[[0, -1]]
     scale, offset = float(array.encoding.get("scale_factor", 1)), float(array.encoding.get("add_offset", 0))
 
     def unpacked(limit: Any, slack: float) -> float:

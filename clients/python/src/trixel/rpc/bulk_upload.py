@@ -59,13 +59,22 @@ def divide(steps: NDArray[np.int64], values_of_step: int, lanes: Lanes) -> list[
 class BulkUpload:
     """Serves one ingest. A lane that fails is given up, and once none is left, parts go through the listed nodes."""
 
-    def __init__(self, federation: Federation, dataset: DatasetProto, seconds: float | None, lanes: Lanes) -> None:
+    def __init__(
+        self,
+        federation: Federation,
+        dataset: DatasetProto,
+        seconds: float | None,
+        lanes: Lanes,
+        *,
+        replace: bool = False,
+    ) -> None:
         self._federation = federation
         self._seconds = seconds or federation.timeout_seconds
         self._names: dict[str, Any] = {
             "bulk_ingest": str(uuid.uuid4()),
             "dataset": dataset.name,
             "generation": dataset.generation,
+            "replace": replace,
         }
         self._lanes: queue.SimpleQueue[str] = queue.SimpleQueue()
         for lane in lanes.lanes:

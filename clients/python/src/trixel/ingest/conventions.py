@@ -1,0 +1,139 @@
+"""Notices what may give an `xarray.Dataset` other cells than xarray shows. It interprets none of it.
+
+Such a dataset is written to a file for the command, whose reader alone knows those conventions.
+"""
+
+import re
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from trixel.ingest import variables
+from trixel.ingest.positions import Positions
+
+# Those of a reading that change cells, each with the choices that do not.
+_CHOICES = {"packing": "usual", "round_times": "none", "leap_seconds": "ignored", "stamps": "as-given"}
+_DEGREES = r"(decimal[ _])?(deg(rees?)?|°)?[ _]?({0}|{0[0]})?|1|none"
+# Attributes are compared by their letters alone.
+_OTHER_NAMES = re.compile(r"units?|valid(range|min|max)|unsigned|signedness|calendar(type)?|monthlengths")
+_MARKS = re.compile(r".*(fill|missing|nodata|badvalue|undetect).*")
+_PACKINGS = re.compile(r".*(scal(e|ing)|offset|slope|intercept|gain|factor|coefficient|multiplier|divisor).*")
+_OF_HDF4 = re.compile(r"calibratednt|scalefactorerr|slopeandoffsetusage|geolocationpointer|cellalongswathsampling")
+_METHODS = re.compile(r"cellmethods?|onlineoperation|timerep|timeavginfo|averagingtype|statistic|grib(step|statis).*")
+_ZONES = re.compile(r"timezone|utcoffset")
+_STATISTIC = re.compile(
+    r"(ly|annual|seasonal|time)[ _-](mean|average|total|sum|max|min)|accumul|_amount", re.IGNORECASE
+)
+_USUAL_METHODS = {"point", "mean", "sum", "maximum", "minimum", "median", "variance", "standard_deviation"}
+_OWN_NAMES = {"units", "valid_range", "valid_min", "valid_max"}
+
+
+class Unusual(Exception):
+    """Its text is the trait, to follow "since"."""
+
+
+def check_layout(data: xr.Dataset, reading: Mapping[str, Any]) -> None:
+    """Before the positions are sought. `reading` has the options, and the reading of the dataset that it joins."""
+    for key, value in reading.items():
+        if value and _CHOICES.get(key.replace("-", "_"), value) != value:
+            raise Unusual(f"it is to be read with {key}={value}")
+    parts_of_time = str(reading.get("time")).split(",")
+    if len(parts_of_time) > 1 and all(part in data.variables for part in parts_of_time):
+        raise Unusual("its times are put together from several arrays")
+    has_own_positions = any(each.ndim > 1 and _is_latitude(name, each) for name, each in data.variables.items())
+    for name, each in data.variables.items():
+        if {"sample_dimension", "instance_dimension"} & each.attrs.keys():
+            raise Unusual(f"'{name}' makes it a ragged array")
+        is_projection = each.attrs.get("grid_mapping_name", "latitude_longitude") != "latitude_longitude"
+        if (is_projection and not has_own_positions) or each.attrs.get("longitude_of_prime_meridian", 0):
+            raise Unusual(f"its positions depend on the grid mapping '{name}'")
+
+
+def check_meaning(positions: Positions, names: list[str], totals: Mapping[str, str]) -> None:
+    """`names` are the variables that are to be stored."""
+    if any(name not in names or kind not in ("running", "per-step") for name, kind in totals.items()):
+        raise Unusual("its totals are not given variable by variable, as in totals={'rain': 'running'}")
+    for trait in _traits(positions, [name for name in names if name in positions.data]):
+        raise Unusual(trait)
+
+
+def _traits(positions: Positions, names: list[str]) -> Iterator[str]:
+    data = positions.data
+    yield from _of_position(data[positions.latitude], "latitude", "north")
+    yield from _of_position(data[positions.longitude], "longitude", "east")
+    for name in (*positions.names, *names):
+        yield from _of_numbers(data[name])
+    if positions.time is not None:
+        yield from _of_time(positions)
+    if positions.bounds.size and (positions.bounds[..., 1].ravel() == positions.steps).any():
+        for name in names:
+            yield from _of_method(positions, data[name])
+
+
+def _is_latitude(name: object, variable: xr.Variable) -> bool:
+    return bool(re.search("lat|north", f"{name} {variable.attrs.get('units')}", re.IGNORECASE))
+
+
+def _of_position(array: xr.DataArray, role: str, direction: str) -> Iterator[str]:
+    units = str(array.attrs.get("units", "")).strip()
+    if not re.fullmatch(_DEGREES.format(direction), units, re.IGNORECASE):
+        yield f"'{array.name}' has the units '{units}'"
+    title = f"{array.name} {array.attrs.get('long_name', '')}"
+    is_other = re.search(r"^rl(at|on) |rotated|radian|nominal|satellite|spacecraft|platform", title, re.IGNORECASE)
+    if is_other or array.attrs.get("standard_name", role) != role:
+        yield f"'{array.name}' may not be its cells' {role}"
+    low, high = variables.valid_range(array)
+    degrees = array.values
+    # An axis has no missing values, so its range hides none.
+    if (abs(degrees) > 720).any() or (array.dims != (array.name,) and ((degrees < low) | (degrees > high)).any()):
+        yield f"'{array.name}' has values outside its valid range"
+
+
+def _of_numbers(array: xr.DataArray) -> Iterator[str]:
+    for key, value in array.attrs.items():
+        letters = _letters(key)
+        if key in _OWN_NAMES or letters.startswith("grib"):
+            continue
+        is_number = re.match(r"[\[( ]*[-+.]?\d", str(value))
+        is_packed = array.encoding.keys() & {"scale_factor", "add_offset"}
+        if (
+            (_OTHER_NAMES.fullmatch(letters) and str(value).lower() != str(array.encoding.get("calendar")).lower())
+            or (is_number and (_MARKS.fullmatch(letters) or _PACKINGS.fullmatch(letters)))
+            or (is_packed and _OF_HDF4.fullmatch(letters))
+        ):
+            yield f"'{array.name}' has the attribute {key}, which xarray does not apply"
+
+
+def _of_time(positions: Positions) -> Iterator[str]:
+    time = positions.data[positions.time]
+    for key, value in {**positions.data.attrs, **time.attrs}.items():
+        if _ZONES.fullmatch(_letters(key)) and str(value).upper() not in ("UTC", "GMT", "Z", "0"):
+            yield f"it has the attribute {key}, which xarray does not apply"
+    if (
+        "calendar" in map(_letters, positions.data.attrs)
+        and "units" in time.encoding
+        and "calendar" not in time.encoding
+    ):
+        yield "it names its calendar apart from its times"
+    is_swath = positions.schema.HasField("swath")
+    is_tai93 = is_swath and re.match(r"seconds since 1993-0?1-0?1", time.encoding.get("units", ""))
+    if is_tai93 or re.search(r"(?<![a-z])(tai|gps)(?![a-z])", f"{time.name} {time.attrs}", re.IGNORECASE):
+        yield "its times may count leap seconds"
+    if not is_swath and np.dtype(time.encoding.get("dtype", int)).kind == "f" and (positions.steps % 60_000).any():
+        yield "its times may be too coarse for their step"
+
+
+def _of_method(positions: Positions, array: xr.DataArray) -> Iterator[str]:
+    """Of steps that are stamped at their end, where the method decides which period they count in."""
+    methods = variables.methods_in_time(positions, array)
+    if methods and _USUAL_METHODS.issuperset(methods):
+        return
+    keys = map(_letters, (*array.attrs, *positions.data.attrs))
+    if any(map(_METHODS.fullmatch, keys)) or _STATISTIC.search(f"{array.name} {array.attrs}"):
+        yield f"'{array.name}' is stamped at its end, and does not give its method in time as CF does"
+
+
+def _letters(key: object) -> str:
+    return re.sub("[^a-z]", "", str(key).lower())

@@ -1,0 +1,226 @@
+"""A unit is replaced unasked only from a file that describes itself alike, and every reader tells series apart."""
+
+import h5py
+import netCDF4
+import numpy as np
+import pandas as pd
+import pyproj
+import pytest
+import rasterio
+import xarray as xr
+from pyhdf.SD import SD, SDC
+
+from harness.cells import expect_cells, load
+from harness.cluster import trixel
+from harness.notebook_data import grid, swath
+
+pytestmark = [pytest.mark.usefixtures("one_jvm"), pytest.mark.filterwarnings("ignore:Consolidated metadata")]
+
+X = (np.arange(12).reshape(3, 4) ** 2 + 1).astype(np.int16)
+LAEA = "+proj=laea +lat_0=55 +lon_0=10 +units=m +ellps=WGS84"
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 1, "nodes_per_site": 1}
+
+
+def days(first=1, count=2, **attributes):
+    times = pd.date_range(f"2020-01-{first:02}", periods=count)
+    return grid(first, ["x"], [0, 1], [0, 1], time=times).assign_attrs(attributes)
+
+
+def saved(data, path, **options):
+    (data.to_zarr if path.suffix == ".zarr" else data.to_netcdf)(path, **options)
+    return path
+
+
+def refusal(mirror, name, *files):
+    version = mirror.cluster.status()["version"]
+    message = mirror.cluster.call("ingest", name, *files).failed()
+    assert mirror.cluster.status()["version"] == version
+    return message
+
+
+def replaced(mirror, name, *files, **options):
+    return mirror.cluster.json("ingest", name, *files, **options)["replaced"]
+
+
+SAYINGS = {
+    "case": lambda word: days(case=word),
+    "tuning": lambda word: days().assign(x=days().x.assign_attrs(tuning=word)),
+    "label": lambda word: days().assign(label=word),
+    "edition": lambda word: grid(1, ["x"], [0, 1], [0, 1]).assign_attrs(edition=word),
+    "sensor": lambda word: swath(1).assign_attrs(sensor=word),
+    "namelist": lambda word: days(namelist="&run " * 999 + word),
+}
+
+
+@pytest.mark.parametrize("name", SAYINGS)
+def test_any_difference_needs_the_option(mirror, tmp_path, name):
+    path = tmp_path / "a.nc"
+    load(mirror, name, saved(SAYINGS[name]("one"), path), timeless=name == "edition" or None)
+    assert replaced(mirror, name, path)
+    message = refusal(mirror, name, saved(SAYINGS[name]("two"), path))
+    assert f"{name} was '" in message
+    assert "--replace" in message
+    assert replaced(mirror, name, path, replace=True) == replaced(mirror, name, path) > 0
+
+
+def test_history_format_and_packing_are_harmless(mirror, tmp_path):
+    data = days(count=3, case="b.e21", weight=np.float32(0.1))
+    load(mirror, "harmless", saved(data.assign_attrs(history="made", tracking_id="1"), tmp_path / "a.nc"))
+    again = data.isel(time=[1]).assign_attrs(history="mended", weight=0.1, date_created="today")
+    packed = {"x": {"dtype": "i2", "scale_factor": 0.25, "_FillValue": -1}}
+    assert replaced(mirror, "harmless", saved(again, tmp_path / "b.nc", format="NETCDF3_CLASSIC", encoding=packed)) == 1
+    assert replaced(mirror, "harmless", saved(again, tmp_path / "c.zarr")) == 1
+
+
+def test_each_file_of_a_large_ingest_keeps_its_own_description(mirror, tmp_path):
+    def files(odd_one):
+        said = [{"case": "a", "stream": f"h{day}"} if day % 2 else {"case": "a"} for day in range(1, 29)]
+        said[20]["case"] = odd_one
+        return [saved(days(day, 1, **each), tmp_path / f"{day:02}.nc") for day, each in enumerate(said, 1)]
+
+    load(mirror, "many", *files("a"))
+    assert replaced(mirror, "many", *files("a")[1:]) == 27
+    assert "2020-01-21" in refusal(mirror, "many", *files("b"))
+
+
+def test_the_option_replaces_another_experiment_too(mirror, tmp_path):
+    load(mirror, "scenarios", saved(days(experiment_id="ssp126"), tmp_path / "a.nc"))
+    assert replaced(mirror, "scenarios", saved(days(experiment_id="ssp585"), tmp_path / "b.nc"), replace=True) == 2
+
+
+@pytest.mark.parametrize("form", ["nc", "zarr"])
+def test_a_group_s_attributes_name_its_member_and_experiment(mirror, tmp_path, form):
+    def run(first, member, experiment):
+        data = days(first, variant_label=member, experiment_id=experiment)
+        return saved(data, tmp_path / f"{first}{member}{experiment}.{form}", group="atmos")
+
+    load(mirror, form, run(1, "r1", "ssp126"), run(3, "r1", "ssp126"))
+    assert "variant_label = r2" in refusal(mirror, form, run(5, "r2", "ssp126"))
+    assert "ssp585" in refusal(mirror, form, run(1, "r1", "ssp585"))
+
+
+def test_a_scalar_coordinate_may_be_listed_by_the_file(mirror, tmp_path):
+    def selected(first, model):
+        data = days(first).assign_coords(height=((), 2.0, {"units": "m"}), **({"model": model} if model else {}))
+        data.x.encoding["coordinates"] = "height"
+        return saved(data, tmp_path / f"{first}{model}.nc")
+
+    load(mirror, "selected", selected(1, "MIROC6"), selected(3, "MIROC6"))
+    assert "model = CanESM5" in refusal(mirror, "selected", selected(5, "CanESM5"))
+    # Such is the dataset that release 0.2 made of those files.
+    load(mirror, "unrecorded", selected(1, ""), selected(3, "MIROC6"))
+
+
+@pytest.mark.parametrize("others", [0, 12], ids=["compact", "dense"])
+def test_netcdf4_s_words_keep_their_letters(mirror, tmp_path, others):
+    def file(first, units):
+        x = days(first).x.assign_attrs({"units": units, "低": "甲", "高": "乙"})
+        data = xr.Dataset(dict.fromkeys(["温度", "湿度", *(f"v{n}" for n in range(others))], x))
+        return saved(data, tmp_path / f"{first}.nc", format="NETCDF4_CLASSIC")
+
+    load(mirror, name := f"letters{others}", file(1, "毫米"))
+    found = {each["name"]: each["units"] for each in mirror.cluster.json("dataset", "show", name)["variables"]}
+    assert (len(found), found["温度"], found["湿度"]) == (2 + others, "毫米", "毫米")
+    assert "厘米" in refusal(mirror, name, file(3, "厘米"))
+    with netCDF4.Dataset(path := file(1, "毫米"), "a") as changed:
+        changed["温度"].setncattr("低", "丙")
+    assert "温度:低 was '甲', and is now '丙'" in refusal(mirror, name, path)
+
+
+def test_eamxx_s_means_count_in_their_month_and_its_maxima_stay_out(mirror, tmp_path):
+    def month(number, statistic):
+        edges = pd.date_range(f"2020-{number:02}", periods=2, freq="MS")
+        data = grid(1, ["x"], [0, 1], [0, 1], time=edges[1:]).assign(time_bnds=(("time", "dim2"), [edges]))
+        data.time.attrs, data.time.encoding = {"bounds": "time_bnds"}, {"units": "days since 2020-01-01"}
+        return saved(data.assign_attrs(source="E3SM", averaging_type=statistic), tmp_path / f"{number}.nc")
+
+    load(mirror, "eamxx", january := month(1, "AVERAGE"))
+    expect_cells(mirror, "eamxx.x", xr.load_dataset(january).x, [[0], [1]], [0, 1], time=["2020-01-01", "2020-02-01"])
+    assert "maximum" in refusal(mirror, "eamxx", month(2, "MAX"))
+
+
+TIFFS = {
+    "bands": ({"names": ["{date}_depth", "density"]}, {"names": ["density", "{date}_depth"]}, "density"),
+    "numbered": ({"names": ["B4", "B8"]}, {"names": ["B8", "B4"]}, "B8"),
+    "units": ({"units": "K"}, {"units": "degC"}, "degC"),
+    "member": ({"NC_GLOBAL#variant_label": "r1"}, {"NC_GLOBAL#variant_label": "r2"}, "r2"),
+}
+
+
+@pytest.mark.parametrize("name", TIFFS)
+def test_a_tiff_of_another_quantity_joins_no_series(mirror, tmp_path, name):
+    def tiff(date, names=(), **tags):
+        place = {"crs": "EPSG:4326", "transform": rasterio.Affine(1, 0, 10, 0, -1, 50)}
+        with rasterio.open(path := tmp_path / f"{date}.tif", "w", "GTiff", 4, 3, 2, dtype=X.dtype, **place) as file:
+            file.write(np.stack([X, X]))
+            file.update_tags(**tags)
+            file.descriptions = [each.format(date=date) for each in names] or file.descriptions
+        return path
+
+    own, other, word = TIFFS[name]
+    load(mirror, name, tiff("20200101", **own), tiff("20200102", **own), time_in_name="%Y%m%d")
+    assert word in refusal(mirror, name, tiff("20200103", **other))
+
+
+def composite(path, time, *whats):
+    where = {"projdef": LAEA, "xsize": 4, "ysize": 3, "xscale": 2000.0, "yscale": 2000.0}
+    for corner, at in {"LL": (0, -6000), "UR": (8000, 0)}.items():
+        where[f"{corner}_lon"], where[f"{corner}_lat"] = pyproj.Proj(LAEA)(*at, inverse=True)
+    with h5py.File(path, "w") as file:
+        file.attrs["Conventions"] = np.bytes_("ODIM_H5/V2_2")
+        file.create_group("what").attrs.update(object="COMP", date="20200101", time=time)
+        file.create_group("where").attrs.update(where)
+        for number, what in enumerate(whats, 1):
+            file.create_group(f"dataset{number}/what").attrs.update(what)
+            file[f"dataset{number}/data1/data"] = number * X
+    return path
+
+
+def test_echo_tops_of_another_threshold_join_no_series(mirror, tmp_path):
+    def tops(time, threshold):
+        return composite(tmp_path / f"{time}.h5", time, {"product": "ETOP", "quantity": "HGHT", "prodpar": threshold})
+
+    load(mirror, "tops", tops("120000", 20.0), tops("120500", 20))
+    assert "prodpar = 45" in refusal(mirror, "tops", tops("121000", 45.0))
+
+
+def test_a_nowcast_has_a_step_for_each_lead_time(mirror, tmp_path):
+    def nowcast(*ends):
+        whats = ({"product": "COMP", "quantity": "DBZH", "enddate": "20200101", "endtime": end} for end in ends)
+        return composite(tmp_path / "a.h5", "120000", *whats)
+
+    load(mirror, "nowcast", nowcast("121000", "120500"))
+    lon, lat = pyproj.Proj(LAEA)(*np.meshgrid(1000 + 2000 * np.arange(4), -1000 - 2000 * np.arange(3)), inverse=True)
+    expect_cells(mirror, "nowcast.DBZH", [X, 2 * X], lat, lon, [[["2020-01-01T12:10"]], [["2020-01-01T12:05"]]])
+    assert "one image of DBZH" in refusal(mirror, "nowcast", nowcast("121500", "121500"))
+
+
+def test_fields_of_one_name_are_named_for_their_grids(mirror, tmp_path):
+    def structure(owner):
+        return (
+            f'GROUP={owner}\nGridName="{owner}"\nXDim=4\nYDim=3\nProjection=HE5_GCTP_GEO\n'
+            "UpperLeftPointMtrs=(0.0,3000000.0)\nLowerRightMtrs=(4000000.0,0.0)\nGROUP=DataField\nOBJECT=F\n"
+            f'DataFieldName="E"\nDimList=("YDim","XDim")\nEND_OBJECT=F\nEND_GROUP=DataField\nEND_GROUP={owner}\n'
+        )
+
+    with h5py.File(path := tmp_path / "a.he5", "w") as file:
+        file["HDFEOS/GRIDS/A/Data Fields/E"], file["HDFEOS/GRIDS/B/Data Fields/E"] = X, 2 * X
+        metadata = f"GROUP=GridStructure\n{structure('A')}{structure('B')}END_GROUP=GridStructure\nEND\n"
+        file["HDFEOS INFORMATION/StructMetadata.0"] = np.bytes_(metadata)
+    for name, values in {"E_A": X, "E_B": 2 * X}.items():
+        load(mirror, name, path, timeless=True, variables=name)
+        expect_cells(mirror, f"{name}.{name}", values, [[2.5], [1.5], [0.5]], np.arange(4) + 0.5)
+
+
+def test_two_arrays_never_share_a_path(tmp_path):
+    file = SD(str(path := tmp_path / "a.hdf"), SDC.WRITE | SDC.CREATE)
+    for name, values in [("Latitude", X // 2), ("Longitude", X), ("rain rate", X), ("rain-rate", 2 * X)]:
+        array = file.create(name, SDC.INT16, X.shape)
+        array[:] = values
+        array.endaccess()
+    file.end()
+    assert "several arrays of that name" in trixel("inspect", path, timeless=True).failed()

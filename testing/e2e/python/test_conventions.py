@@ -1,0 +1,134 @@
+"""Data in memory that follows a rarer convention, or comes with an option for one, means what its file does."""
+
+import os
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import trixel as tx
+from harness.cluster import REPOSITORY
+from harness.known import known_bug, promise
+from harness.notebook_data import grid, swath
+from trixel.rpc import bulk_upload
+
+DAYS = pd.date_range("2020-01-01", periods=4)
+
+
+@pytest.fixture(scope="module")
+def data():
+    return {}
+
+
+@pytest.fixture
+def command_on_path(monkeypatch):
+    monkeypatch.setenv("PATH", str(REPOSITORY), prepend=os.pathsep)
+
+
+def days(**attributes):
+    data = grid(1, ["a"], [0, 1], [-0.5, 1], time=DAYS)
+    for name, own in attributes.items():
+        data[name].attrs = own
+    return data
+
+
+def rotated():
+    axes = {name: {"units": "degrees", "standard_name": f"grid_{name}{end}"} for name, end in ENDINGS.items()}
+    pole = {"grid_north_pole_latitude": 39.25, "grid_north_pole_longitude": -162.0}
+    pole["grid_mapping_name"] = "rotated_latitude_longitude"
+    return days(a={"grid_mapping": "pole"}, **axes).assign(pole=((), 0, pole))
+
+
+def flagged_track():
+    data = swath(1)
+    return data.assign_coords(lon=data.lon.where(data.wind > 2, -999).assign_attrs(valid_range=[-180.0, 180.0]))
+
+
+def stamped(**attributes):
+    data = days(a=attributes, time={"bounds": "time_bnds"})
+    data.time.encoding["units"] = "days since 2020-01-01"
+    return data.assign(time_bnds=(("time", "ends"), np.stack([DAYS.shift(-1), DAYS], 1)))
+
+
+ENDINGS = {"lat": "itude", "lon": "gitude"}
+RADIANS = {name: {"units": "radian", "standard_name": name + end} for name, end in ENDINGS.items()}
+CASES = {
+    "radians": (days(**RADIANS), {}),
+    "rotated": (rotated(), {}),
+    "flagged": (flagged_track(), {}),
+    "no_space": (stamped(cell_methods="time:mean"), {}),
+    "capital": (stamped(cell_methods="Time:  mean"), {}),
+    "averaging_type": (stamped().assign_attrs(averaging_type="AVERAGE"), {}),
+    "nodata": (days(a={"nodata": -9999.0}).fillna(-9999), {}),
+    "packing": (days(a={"Slope": 2.0, "Intercept": 1.0}), {"packing": "Slope,Intercept"}),
+    "stamps": (days(), {"totals": {"a": "per-step"}, "stamps": "end"}),
+}
+
+
+def fingerprint(dataset):
+    return (dataset * (dataset.lat * 1000 + dataset.lon + dataset.time * 7)).resample(time="D").sum(...).compute()
+
+
+@pytest.mark.usefixtures("command_on_path")
+@pytest.mark.parametrize("name", CASES)
+def test_memory_and_files_give_the_same_cells(store, tmp_path, name):
+    data, options = CASES[name]
+    data.to_netcdf(path := tmp_path / "a.nc")
+    of_file = store.ingest(f"{name}_1", path, create=True, **options)
+    of_memory = store.ingest(f"{name}_2", data, create=True, granule="a.nc" if "obs" in data.dims else None, **options)
+    assert of_memory == of_file | {"version": store.version}
+    xr.testing.assert_equal(fingerprint(store[f"{name}_2"]), fingerprint(store[f"{name}_1"]))
+
+
+@pytest.mark.usefixtures("command_on_path")
+def test_totals_are_never_passed_over(store):
+    store.ingest("bare", days(), create=True, totals="running", restart="never")
+    with pytest.raises(tx.Refused, match="running totals"):
+        store["bare"].a.sum().compute()
+    with pytest.raises(tx.Refused, match="misspelt"):
+        store.ingest("never", days(), create=True, totals={"misspelt": "running"}, restart="never")
+
+
+def test_without_the_command_such_data_is_refused(store, monkeypatch):
+    monkeypatch.setenv("PATH", "")
+    with pytest.raises(tx.Refused, match="'lat' has the units 'radian'"):
+        store.ingest("never", CASES["radians"][0], create=True)
+    assert "never" not in store
+
+
+@pytest.mark.parametrize("kind", [object, bytes])
+def test_a_member_s_name_may_have_any_type(store, kind):
+    ensemble = days().expand_dims(member=np.array(["r1", "r2"], kind))
+    store.ingest(kind.__name__, ensemble.isel(member=0, time=[0]), create=True)
+    store.ingest(kind.__name__, ensemble.isel(member=0, time=[1]))
+    with pytest.raises(tx.Refused, match="member = r2"):
+        store.ingest(kind.__name__, ensemble.isel(member=1, time=[2]))
+
+
+@pytest.mark.usefixtures("command_on_path")
+def test_memory_describes_itself_as_its_file_does(store, tmp_path):
+    data = days(a={"note": "é" * 300, "range": np.float32([0.1, 1e20])}).assign_coords(reftime=DAYS[0], model="m")
+    data.assign_attrs(case="one", seed=123456789).to_netcdf(path := tmp_path / "a.nc")
+    store.ingest("said", path, create=True, time="time")
+    assert store.ingest("said", xr.load_dataset(path))["replaced"] == len(DAYS)
+    with pytest.raises(tx.Refused, match="case was 'one', and is now 'two'"):
+        store.ingest("said", xr.load_dataset(path).assign_attrs(case="two"))
+
+
+def test_parts_replace_another_case_only_if_asked(store, monkeypatch):
+    monkeypatch.setattr(bulk_upload, "MIN_PART_VALUES", 100)
+    data = grid(3, ["a"], [1.0, 2.0], [3.0, 4.0], time=pd.date_range("2020-01-01", periods=200))
+    store.ingest("parts", data.assign_attrs(case="one"), create=True)
+    with pytest.raises(tx.Refused, match="case was 'one'"):
+        store.ingest("parts", data.assign_attrs(case="two"))
+    assert store.ingest("parts", data.assign_attrs(case="two"), replace=True)["replaced"] == 200
+
+
+@known_bug("B282")
+def test_memory_is_asked_what_its_file_would_be(store):
+    try:
+        seen = store.ingest("doubted", days(a={"pas": 0.1}), create=True)
+    except tx.Refused as refusal:
+        seen = refusal
+    promise(isinstance(seen, tx.Refused), seen)
