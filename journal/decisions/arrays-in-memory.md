@@ -9,5 +9,8 @@ The Python client had a small CF reader of its own, which misread what it did no
 | Copy the reader's rules into Python | Two copies of several thousand lines, which would drift apart. |
 | Stream plain data, and give the rest to the command | Chosen. The client only notices a convention, and never carries it out. Without the command, such data is refused. |
 
-So the second reader is not gone. It still reads plain data, and does not raise the reader's doubts about leftovers, rival times or amounts that grow.
-A convention that `conventions.py` fails to notice is stored as xarray shows it. Running the reader beside the node would close both gaps.
+The 635 NetCDF files of the tests that xarray opens were then ingested both ways. The client streamed 380. Of those, 316 gave their file's cells and 4 did not, for two conventions that it now notices.
+Another 59 were refused as files, mostly with a question. So a corner of the data that creates a dataset now goes to `trixel inspect`, which costs one start of the command.
+
+The second reader is not gone. It still reads plain data, and nothing is asked of later arrays, or without the command.
+A convention that `conventions.py` fails to notice is stored as xarray shows it. Running the reader beside the node would close these gaps.

@@ -125,8 +125,17 @@ def test_parts_replace_another_case_only_if_asked(store, monkeypatch):
     assert store.ingest("parts", data.assign_attrs(case="two"), replace=True)["replaced"] == 200
 
 
-@known_bug("B282")
+@pytest.mark.usefixtures("command_on_path")
 def test_memory_is_asked_what_its_file_would_be(store):
+    data = days(a={"pas": 0.1}).assign_attrs(tuned=True, options={"a": None})
+    with pytest.raises(tx.Refused, match="nothing explains the attribute pas"):
+        store.ingest("asked", data, create=True)
+    assert store.ingest("asked", data, create=True, ignore="pas")["cells"] == data.a.size
+
+
+@known_bug("B282")
+def test_memory_is_asked_without_the_command_too(store, monkeypatch):
+    monkeypatch.setenv("PATH", "")
     try:
         seen = store.ingest("doubted", days(a={"pas": 0.1}), create=True)
     except tx.Refused as refusal:

@@ -37,6 +37,10 @@ def run(*arguments: str, environment: Mapping[str, str] | None = None) -> dict[s
     return answer
 
 
+def is_installed() -> bool:
+    return shutil.which("trixel") is not None
+
+
 def environment_of(federation: Federation) -> dict[str, str]:
     urls = ",".join(f"https://{node.address}" for node in federation.nodes)
     return {"TRIXEL_URL": urls, "TRIXEL_TOKEN": federation.trust.token}

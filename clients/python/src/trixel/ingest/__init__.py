@@ -1,7 +1,6 @@
 """Stores files, through the command and its readers, and datasets that are in memory."""
 
 import os
-import shutil
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -17,7 +16,6 @@ from trixel.ingest.positions import unfit
 Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
 _ONLY_FOR_CREATE = {"like", "variables", "halo_km", "halo_time", "force", "reading", "restart"}
-_NOT_FOR_INSPECT = {"halo_km", "halo_time", "force", "timeout"}
 _ONLY_FOR_INGEST = {"replace", "incremental", "commit_every", "keep_last"}
 
 
@@ -30,7 +28,7 @@ def store(
         try:
             return in_memory.store(catalog, name, data, is_new, granule, options)
         except conventions.Unusual as trait:
-            if not shutil.which("trixel"):
+            if not command.is_installed():
                 raise unfit(f"only the trixel command can read it, since {trait}. Add that command to PATH") from None
         return _store_as_file(catalog, name, data, is_new, granule, options)
     paths: list[Any] = list(data) if isinstance(data, Iterable) and not isinstance(data, str) else [data]
@@ -46,8 +44,7 @@ def _store_as_file(
 ) -> dict[str, Any]:
     with as_file.written(data, granule) as path:
         if is_new:
-            reading = {key: options[key] for key in options.keys() - _ONLY_FOR_INGEST - _NOT_FOR_INSPECT}
-            found = command.run("inspect", str(path), *command.flags(reading))
+            found = as_file.inspect(path, options)
             is_swath, names = found["geometry"] == "swath", [each["name"] for each in found["variables"]]
         else:
             known = catalog.describe(name).message.dataset

@@ -1,15 +1,37 @@
 """Writes an `xarray.Dataset` to a temporary file, for the command's reader."""
 
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
+import numpy as np
 import xarray as xr
 from xarray.conventions import decode_cf_variable, encode_cf_variable
 
+from trixel import command
 from trixel.errors import bad_argument
-from trixel.ingest.positions import unfit
+from trixel.ingest.description import text_of
+from trixel.ingest.positions import Positions, unfit
+
+_NOT_OF_A_READING = {"halo_km", "halo_time", "force", "timeout", "replace"}
+_SAMPLE_STEPS = 8
+_SAMPLE_CELLS = 1 << 16
+
+
+def inspect(path: Path, options: Mapping[str, Any]) -> dict[str, Any]:
+    reading = {key: options[key] for key in options if key not in _NOT_OF_A_READING}
+    return command.run("inspect", str(path), *command.flags(reading))
+
+
+def raise_doubts(positions: Positions, options: Mapping[str, Any]) -> None:
+    """Refuses a new dataset whose file would leave the reader in doubt. It shows the reader a corner of the data."""
+    if command.is_installed():
+        side = round(_SAMPLE_CELLS ** (1 / max(1, len(positions.space))))
+        corner = {each: slice(side if each in positions.space else _SAMPLE_STEPS) for each in positions.dimensions}
+        with written(positions.data.isel(corner), None) as path:
+            inspect(path, options)
 
 
 @contextmanager
@@ -18,7 +40,9 @@ def written(data: xr.Dataset, granule: str | None) -> Iterator[Path]:
     if Path(name).name != name:
         raise bad_argument(f"The granule {name!r} must be a name that a file could have.")
     data = data.copy()
+    data.attrs = _writable(data.attrs)
     for key, variable in data.variables.items():
+        variable.attrs = _writable(variable.attrs)
         if variable.dtype.kind == "f" and not _survives_encoding(str(key), variable):
             variable.encoding = {}
     with tempfile.TemporaryDirectory(prefix="trixel-") as folder:
@@ -27,6 +51,16 @@ def written(data: xr.Dataset, granule: str | None) -> Iterator[Path]:
         except (TypeError, ValueError) as error:
             raise unfit(f"it cannot be written as a file. {str(error).rstrip('.')}") from error
         yield path
+
+
+def _writable(attributes: Mapping[Any, Any]) -> dict[str, Any]:
+    """In memory an attribute may be anything, and in a file only numbers or text."""
+
+    def is_numbers(value: Any) -> bool:
+        parts = value if isinstance(value, list | tuple) else [value]
+        return all(np.asarray(part).dtype.kind in "iuf" for part in parts) and np.asarray(value, object).ndim < 2
+
+    return {str(key): value if is_numbers(value) else text_of(value) for key, value in attributes.items()}
 
 
 def _survives_encoding(name: str, variable: xr.Variable) -> bool:

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from netCDF4 import default_fillvals
 
 from trixel.ingest import variables
 from trixel.ingest.positions import Positions
@@ -22,7 +23,8 @@ _MARKS = re.compile(r".*(fill|missing|nodata|badvalue|undetect).*")
 _PACKINGS = re.compile(r".*(scal(e|ing)|offset|slope|intercept|gain|factor|coefficient|multiplier|divisor).*")
 _OF_HDF4 = re.compile(r"calibratednt|scalefactorerr|slopeandoffsetusage|geolocationpointer|cellalongswathsampling")
 _METHODS = re.compile(r"cellmethods?|onlineoperation|timerep|timeavginfo|averagingtype|statistic|grib(step|statis).*")
-_ZONES = re.compile(r"timezone|utcoffset")
+_DATE_FIELD = re.compile("year|hour|msec", re.IGNORECASE)
+_ZONES = re.compile(r"tz|timezone|utcoffset")
 _STATISTIC = re.compile(
     r"(ly|annual|seasonal|time)[ _-](mean|average|total|sum|max|min)|accumul|_amount", re.IGNORECASE
 )
@@ -65,11 +67,28 @@ def _traits(positions: Positions, names: list[str]) -> Iterator[str]:
     yield from _of_position(data[positions.longitude], "longitude", "east")
     for name in (*positions.names, *names):
         yield from _of_numbers(data[name])
+        if _has_default_fill(data[name]):
+            yield f"'{name}' has NetCDF's default fill, which may be missing"
     if positions.time is not None:
         yield from _of_time(positions)
     if positions.bounds.size and (positions.bounds[..., 1].ravel() == positions.steps).any():
         for name in names:
             yield from _of_method(positions, data[name])
+
+
+def _has_default_fill(array: xr.DataArray) -> bool:
+    """Of integers that came from a file without a fill value."""
+    stored = np.dtype(array.encoding.get("dtype", float))
+    if (
+        stored.kind not in "iu"
+        or stored.itemsize == 1
+        or "_FillValue" in array.encoding
+        or array.dtype.kind not in "iuf"
+    ):
+        return False
+    scale, offset = float(array.encoding.get("scale_factor", 1)), float(array.encoding.get("add_offset", 0))
+    fill = np.float64(default_fillvals[stored.str[1:]]) * scale + offset
+    return bool((abs(array - fill) < abs(scale) / 2).any())
 
 
 def _is_latitude(name: object, variable: xr.Variable) -> bool:
@@ -81,7 +100,9 @@ def _of_position(array: xr.DataArray, role: str, direction: str) -> Iterator[str
     if not re.fullmatch(_DEGREES.format(direction), units, re.IGNORECASE):
         yield f"'{array.name}' has the units '{units}'"
     title = f"{array.name} {array.attrs.get('long_name', '')}"
-    is_other = re.search(r"^rl(at|on) |rotated|radian|nominal|satellite|spacecraft|platform", title, re.IGNORECASE)
+    is_other = re.search(
+        r"^rl(at|on) |rotated|radian|nominal|satellite|spacecraft|platform|^sat_|west|south", title, re.IGNORECASE
+    )
     if is_other or array.attrs.get("standard_name", role) != role:
         yield f"'{array.name}' may not be its cells' {role}"
     low, high = variables.valid_range(array)
@@ -118,6 +139,15 @@ def _of_time(positions: Positions) -> Iterator[str]:
     ):
         yield "it names its calendar apart from its times"
     is_swath = positions.schema.HasField("swath")
+    for name, each in (
+        positions.data.variables.items() if time.size == 1 and not positions.schema.HasField("rectilinear") else ()
+    ):
+        if (
+            each.size > 1
+            and name not in positions.names
+            and (each.dtype.kind in "Mm" or _DATE_FIELD.fullmatch(str(name)))
+        ):
+            yield f"'{name}' may give its cells times of their own"
     is_tai93 = is_swath and re.match(r"seconds since 1993-0?1-0?1", time.encoding.get("units", ""))
     if is_tai93 or re.search(r"(?<![a-z])(tai|gps)(?![a-z])", f"{time.name} {time.attrs}", re.IGNORECASE):
         yield "its times may count leap seconds"

@@ -1,6 +1,7 @@
 """All that an `xarray.Dataset` says of itself, as its file would say it. The node judges what is harmless."""
 
 import hashlib
+import re
 from collections.abc import Iterable
 from typing import Any
 
@@ -40,7 +41,8 @@ def text_of(value: Any) -> str:
 def _single_value(variable: xr.Variable) -> str:
     if variable.dtype.kind in "Mm" or hasattr(variable.values.flat[0], "calendar"):
         variable = encode_cf_variable(variable.compute())
-    return f"{text_of(variable.values)} {variable.attrs.get('units', '')}".strip()
+    units = re.sub("[ T]00:00:00$", "", str(variable.attrs.get("units", "")))
+    return f"{text_of(variable.values)} {units}".strip()
 
 
 def _abbreviated(text: str) -> str:

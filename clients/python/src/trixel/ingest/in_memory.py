@@ -15,7 +15,7 @@ from trixel import times
 from trixel.boxes import boxes
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
-from trixel.ingest import conventions, variables
+from trixel.ingest import as_file, conventions, variables
 from trixel.ingest.description import facts_of
 from trixel.ingest.metadata import metadata_of
 from trixel.ingest.positions import Positions, unfit
@@ -41,6 +41,8 @@ def store(
     catalog: Catalog, name: str, data: xr.Dataset, is_new: bool, granule: str | None, options: Mapping[str, Any]
 ) -> dict[str, Any]:
     """Raises `conventions.Unusual`, having changed nothing, if only the command can read it."""
+    if others := {key for key in options.keys() - _OPTIONS if options[key] not in (None, False)}:
+        raise conventions.Unusual(f"it has the option '{min(others)}'")
     known = None if is_new else catalog.describe(name).message.dataset
     reading = dict(known.reader_options) if known else {}
     conventions.check_layout(data, {**reading, **options})
@@ -57,12 +59,11 @@ def store(
         [each.name for each in known.variables] if known else chosen.split(",") if isinstance(chosen, str) else chosen
     )
     conventions.check_meaning(positions, names, _totals(options))
-    if unknown := options.keys() - _OPTIONS:
-        raise bad_argument(f"'{unknown.pop()}' is no option for data in memory. There are: {', '.join(_OPTIONS)}.")
     cells = _Cells(positions, variables.schema_of(positions, names, known, _totals(options), options.get("stamps")))
     if known is None:
         # Refused values must not leave an empty dataset behind.
         cells.check_ranges()
+        as_file.raise_doubts(positions, {**options, "variables": names})
         _create(catalog, name, cells, options)
         known = catalog.describe(name).message.dataset
     timeout = times.duration_millis(options["timeout"]) / 1000 if "timeout" in options else None
