@@ -1,5 +1,6 @@
 """A unit is replaced unasked only from a file that describes itself alike, and every reader tells series apart."""
 
+import eccodes
 import h5py
 import netCDF4
 import numpy as np
@@ -164,6 +165,28 @@ def test_a_tiff_of_another_quantity_joins_no_series(mirror, tmp_path, name):
     own, other, word = TIFFS[name]
     load(mirror, name, tiff("20200101", **own), tiff("20200102", **own), time_in_name="%Y%m%d")
     assert word in refusal(mirror, name, tiff("20200103", **other))
+
+
+def test_gdal_s_zarr_keeps_its_source_s_member(mirror, tmp_path):
+    def store(member):
+        data = grid(1, ["x"], [0, 1], [0, 1]).rename(lat="Y", lon="X")
+        data.x.attrs = {"NC_GLOBAL#variant_label": member, "tas#units": "K"}
+        return saved(data, tmp_path / f"{member}.zarr", zarr_format=2)
+
+    load(mirror, "gdal", store("r1"), timeless=True)
+    assert "variant_label = r2" in refusal(mirror, "gdal", store("r2"))
+
+
+def test_a_grib_forecast_does_not_replace_another_run_s(mirror, tmp_path):
+    def run(hour):
+        message = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+        eccodes.codes_set_key_vals(message, {"hour": hour, "forecastTime": 12 - hour})
+        (path := tmp_path / f"{hour}.grib2").write_bytes(eccodes.codes_get_message(message))
+        eccodes.codes_release(message)
+        return path
+
+    load(mirror, "runs", run(0))
+    assert "reference_time" in refusal(mirror, "runs", run(6))
 
 
 def composite(path, time, *whats):

@@ -67,5 +67,6 @@ def test_a_grib_field_is_replaced_only_by_the_same_quantity(mirror, tmp_path):
     assert total(mirror, "air", "temperature") == 12 * 280
     mirror.load("departure", field(23))
     assert total(mirror, "departure", "temperature_anomaly") == 12 * 1.5
-    mirror.ingest("air", field(0, 281.0))
+    assert "typeOfGeneratingProcess" in mirror.cluster.call("ingest", "air", field(0, 281.0)).failed()
+    mirror.ingest("air", field(0, 281.0), replace=True)
     assert total(mirror, "air", "temperature") == 12 * 281

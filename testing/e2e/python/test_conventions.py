@@ -116,6 +116,20 @@ def test_memory_describes_itself_as_its_file_does(store, tmp_path):
         store.ingest("said", xr.load_dataset(path).assign_attrs(case="two"))
 
 
+@pytest.mark.parametrize("key", ["driving_experiment_id", "realization", "model_id"])
+def test_another_run_replaces_nothing(store, key):
+    store.ingest(key, days().assign_attrs({key: "one"}), create=True)
+    with pytest.raises(tx.Refused, match="two"):
+        store.ingest(key, days().assign_attrs({key: "two"}))
+
+
+def test_later_data_follows_the_chosen_positions(store):
+    data = swath(1).assign_coords(corrected=("obs", np.full(400, 7.0)))
+    store.ingest("parallax", data, create=True, granule="a", latitude="corrected")
+    store.ingest("parallax", data, granule="b")
+    assert store["parallax"].lat.max().compute() == 7
+
+
 def test_parts_replace_another_case_only_if_asked(store, monkeypatch):
     monkeypatch.setattr(bulk_upload, "MIN_PART_VALUES", 100)
     data = grid(3, ["a"], [1.0, 2.0], [3.0, 4.0], time=pd.date_range("2020-01-01", periods=200))

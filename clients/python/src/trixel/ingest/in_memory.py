@@ -116,7 +116,7 @@ class _Cells:
         self.schema = schema
         self.shape = [positions.data.sizes[name] for name in positions.dimensions]
         self._arrays = [positions.data[each.name] for each in schema.variables]
-        if not self._arrays or 0 in self.shape:
+        if not (self._arrays and self.shape) or 0 in self.shape:
             raise unfit("it has no cells, or no variable with a number for each")
         self._facts = facts_of(positions, [each.name for each in schema.variables])
         self._cells_at_once = _SLAB_BYTES // (16 + 8 * sum(each.size // math.prod(self.shape) for each in self._arrays))
@@ -132,7 +132,9 @@ class _Cells:
             bounds=self.positions.bounds[steps].astype("<i8").tobytes(),
             granule=granule,
             said=SlabSourceProto.Said(facts=self._facts),
-            experiment="" if granule else str(self.positions.data.attrs.get("experiment_id", "")).lower(),
+            experiment=""
+            if granule or self.positions.time is None
+            else variables.experiment_of(self.positions.data.attrs),
         )
 
     def requests(self, steps: slice) -> Iterator[IngestRequest]:

@@ -13,6 +13,7 @@ from trixel.ingest.positions import Positions, unfit
 from trixel.v1.model_pb2 import DatasetProto
 
 _RUNNING_TOTAL = "running total"
+_MAX_EXPERIMENT_LETTERS = 200
 _DAY_MILLIS = 86_400_000
 _OF_ONE_FILE = {"crs", "spatial_ref", "expver", "step", "year", "month", "day", "hour", "dayofyear", "season"}
 _MEMBER = (
@@ -124,6 +125,13 @@ def _variable(
     for key, value in found.items():
         variable.scalars.add(name=key, value=value)
     return variable
+
+
+def experiment_of(attributes: Mapping[str, Any]) -> str:
+    """A decadal prediction's includes its start."""
+    name = next(filter(None, (text_of(attributes.get(key, "")) for key in _EXPERIMENT)), "")
+    start = text_of(attributes.get("sub_experiment_id", ""))
+    return name and f"{name} {start}".lower().removesuffix(" none").strip()[:_MAX_EXPERIMENT_LETTERS]
 
 
 def _of_the_series(attributes: Mapping[str, Any]) -> list[str]:

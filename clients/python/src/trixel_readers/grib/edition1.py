@@ -67,6 +67,11 @@ def _time(keys: Keys) -> dict[str, Any]:
     if indicator in (0, 1, 10):
         # ECMWF's forecasts give their running totals as instants.
         is_total = "accum" in (step_type, keys.text("stepTypeForConversion"))
-        return {"start": end, "end": end, "GRIB_stepType": "accum" if is_total else None}
+        return {"start": end, "end": end, "reference_time": reference, "GRIB_stepType": "accum" if is_total else None}
     # Indicator 2 gives an interval and no statistic. ecCodes calls it a maximum, also for minima.
-    return {"start": start, "end": end, "statistics": [255 if indicator == 2 else _STATISTICS[step_type]]}
+    return {
+        "start": start,
+        "end": end,
+        "reference_time": reference,
+        "statistics": [255 if indicator == 2 else _STATISTICS[step_type]],
+    }

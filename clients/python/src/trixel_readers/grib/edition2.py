@@ -98,16 +98,16 @@ def _level(keys: Keys) -> dict[str, Any]:
 
 
 def _time(keys: Keys) -> dict[str, Any]:
-    valid = _date(keys, "")
+    valid = reference = _date(keys, "")
     if "forecastTime" in keys and keys["forecastTime"]:
         valid += _length(keys["forecastTime"], keys["indicatorOfUnitOfTimeRange"])
     if "yearOfEndOfOverallTimeInterval" not in keys:
-        return {"start": valid, "end": valid}
+        return {"start": valid, "end": valid, "reference_time": reference}
     end, statistics = _date(keys, "OfEndOfOverallTimeInterval"), keys.each("typeOfStatisticalProcessing")
     unit = keys["indicatorOfUnitForTimeRange"]
     # Months and years have no one length, but the field states both of their ends.
     start = valid if unit in range(3, 8) and valid < end else end - _length(keys["lengthOfTimeRange"], unit)
-    return {"start": start, "end": end, "forecast_time": valid, "statistics": statistics}
+    return {"start": start, "end": end, "forecast_time": valid, "reference_time": reference, "statistics": statistics}
 
 
 def _date(keys: Keys, suffix: str) -> int:

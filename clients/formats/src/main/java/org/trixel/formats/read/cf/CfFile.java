@@ -59,7 +59,7 @@ public final class CfFile {
      * @param declared completes the schema that CF gives
      */
     public CfFile(
-            ArrayFile file,
+            ArrayFile opened,
             String granule,
             List<String> variables,
             Optional<Schema> dataset,
@@ -68,6 +68,7 @@ public final class CfFile {
             UnaryOperator<Schema> declared)
             throws IOException {
         this.cache = cache;
+        ArrayFile file = GdalRasters.restate(opened);
         ArrayAttributes global = file.globalAttributes();
         ShippedReading shipped = ShippedReading.of(file.attributesSeenFrom(ArrayDirectory.groupOfAll(file.arrays())));
         boolean isSample = dataset.isEmpty();
@@ -83,9 +84,7 @@ public final class CfFile {
         PackingChoice packing = PackingChoice.of(draft.settled());
         List<FileArray> arrays = RaggedArrays.unfold(
                 ForeignCoordinates.restate(FileMethods.restate(
-                        LostLetters.namedAsStored(
-                                ProductAttributes.restate(GdalRasters.restate(file), packing, cache), variables),
-                        file)),
+                        LostLetters.namedAsStored(ProductAttributes.restate(file, packing, cache), variables), file)),
                 variables,
                 cache);
         var directory = new ArrayDirectory(ProjectedPositions.addTo(

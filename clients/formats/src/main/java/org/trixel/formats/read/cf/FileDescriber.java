@@ -28,11 +28,14 @@ record FileDescriber(
         }
         for (FileArray array : directory.all()) {
             if (ScalarCoordinates.isSingleValue(array, frame)
-                    && !array.attributes().has("grid_mapping_name") && !packing.names().contains(array.name())
+                    && !array.attributes().has("grid_mapping_name")
+                    && !packing.names().contains(array.name())
                     && frame.time().stream().noneMatch(time -> time.arrays().contains(array))) {
                 // A forecast's start is often 0, in units of time since itself.
                 said.put(
-                        array.path(), (valueOf(array) + " " + array.attributes().text("units").replaceFirst("[ T]00:00:00$", "")).trim());
+                        array.path(),
+                        (valueOf(array) + " " + array.attributes().text("units").replaceFirst("[ T]00:00:00$", ""))
+                                .trim());
             }
         }
         return Description.of(said);

@@ -24,6 +24,7 @@ final class GdalRasters {
     /** WGS 84, and NAD83 and ETRS89, which lie within a few metres of it. */
     private static final Set<Integer> GEOGRAPHIC = Set.of(4326, 4269, 4258);
 
+    private static final String GLOBAL = "NC_GLOBAL#";
     private static final int NORTHERN_UTM = 326;
     private static final int SOUTHERN_UTM = 327;
     private static final int UTM_ZONES = 60;
@@ -42,8 +43,21 @@ final class GdalRasters {
         }
         var restated = new GdalRasters(file.arrays());
         file.arrays().stream().filter(GdalRasters::isRaster).forEach(restated::restate);
-        return new ArrayFile(
-                file.format(), List.copyOf(restated.byPath.values()), file.groupAttributes(), file.resource());
+        var groups = new HashMap<>(file.groupAttributes().get());
+        file.arrays()
+                .forEach(array -> groups.merge(
+                        array.group(), globalsOfSource(array.attributes()), ArrayAttributes::overriddenBy));
+        return new ArrayFile(file.format(), List.copyOf(restated.byPath.values()), () -> groups, file.resource());
+    }
+
+    private static ArrayAttributes globalsOfSource(ArrayAttributes given) {
+        var asides = new HashMap<String, List<Object>>();
+        given.values().forEach((name, value) -> {
+            if (name.startsWith(GLOBAL)) {
+                asides.put(ArrayAttributes.ASIDE + name.substring(GLOBAL.length()), value);
+            }
+        });
+        return new ArrayAttributes(asides);
     }
 
     private static boolean isRaster(FileArray array) {
@@ -66,7 +80,7 @@ final class GdalRasters {
                 .filter(name -> name.contains("#"))
                 .map(name -> name.substring(0, name.indexOf('#') + 1))
                 .distinct()
-                .filter(source -> !source.equals("NC_GLOBAL#") && !axes.contains(source.replace("#", "")))
+                .filter(source -> !source.equals(GLOBAL) && !axes.contains(source.replace("#", "")))
                 .filter(source -> !given.has(source + "grid_mapping_name") && !given.has(source + "axis"))
                 .filter(source -> !given.text(source + "units").startsWith("degrees_")
                         && !given.text(source + "standard_name").startsWith("projection_"))

@@ -137,6 +137,7 @@ final class EccodesFields implements Closeable {
                 integers(header, "statistics"),
                 new TimeRange(start, header.number("end", 0).orElseThrow().longValue()),
                 header.number("forecast_time", 0).orElse(start).longValue(),
+                header.number("reference_time", 0).map(Number::longValue),
                 Optional.empty());
     }
 

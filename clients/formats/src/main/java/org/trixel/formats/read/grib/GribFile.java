@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -182,7 +184,28 @@ public final class GribFile {
                 && fields.stream().map(GribField::member).distinct().count() == 1) {
             scalars.add(coordinates.scalar("realization", first.member().get()));
         }
-        return attributes.with("coordinates", String.join(" ", scalars));
+        return withRun(attributes, fields).with("coordinates", String.join(" ", scalars));
+    }
+
+    /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times. */
+    private static ArrayAttributes withRun(ArrayAttributes attributes, List<GribField> fields) {
+        var starts = new TreeSet<Long>();
+        var leads = new TreeSet<Long>();
+        for (GribField field : fields) {
+            long start = field.product().referenceTime().orElse(field.period().end());
+            starts.add(start);
+            leads.add(field.period().end() - start);
+        }
+        if (leads.last() <= 0) {
+            return attributes;
+        }
+        return starts.size() == 1
+                ? attributes.with(
+                        ArrayAttributes.ASIDE + "reference_time",
+                        Instant.ofEpochMilli(starts.first()).toString())
+                : attributes.with(
+                        ArrayAttributes.ASIDE + "lead_times",
+                        leads.stream().map(Durations::format).collect(Collectors.joining(" ")));
     }
 
     /** A dimension has only where its layers begin. Files are compared by this attribute, as by any that names levels. */

@@ -12,6 +12,7 @@ import org.trixel.model.time.TimeRange;
  * @param statistics over the period, the outermost first; none for an instant
  * @param period empty for an instant; either way the field's time is its end
  * @param forecastTime where the period begins by the reference time and the lead
+ * @param referenceTime when its run began
  * @param refusal why the field cannot be understood, if it cannot
  */
 record GribProduct(
@@ -23,6 +24,7 @@ record GribProduct(
         List<Integer> statistics,
         TimeRange period,
         long forecastTime,
+        Optional<Long> referenceTime,
         Optional<String> refusal) {
     static final int NONE = 255;
 
@@ -36,6 +38,7 @@ record GribProduct(
                 List.of(),
                 new TimeRange(0, 0),
                 0,
+                Optional.empty(),
                 Optional.of(reason));
     }
 }

@@ -69,6 +69,7 @@ record ProductSection(
                 statistics,
                 period,
                 forecastTime,
+                Optional.of(identification.getReferenceDate().getMillis()),
                 Optional.empty());
     }
 
