@@ -121,7 +121,8 @@ def _of_numbers(array: xr.DataArray) -> Iterator[str]:
         is_packed = array.encoding.keys() & {"scale_factor", "add_offset"}
         if (
             (_OTHER_NAMES.fullmatch(letters) and str(value).lower() != str(array.encoding.get("calendar")).lower())
-            or (is_number and (_MARKS.fullmatch(letters) or _PACKINGS.fullmatch(letters)))
+            or (is_number and _MARKS.fullmatch(letters))
+            or (is_number and _PACKINGS.fullmatch(letters) and re.search("[1-9]", str(value)))
             or (is_packed and _OF_HDF4.fullmatch(letters))
         ):
             yield f"'{array.name}' has the attribute {key}, which xarray does not apply"

@@ -1,7 +1,6 @@
 """The grids of HDF-EOS5, whose positions are only in the structural metadata."""
 
 import re
-from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -19,20 +18,20 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
     metadata = "".join(text(information[name][()]) for name in parts)
     grids = structure.objects(metadata, "Grid")
     arrays = []
-    counts = Counter(identifier(name) for grid in grids.values() for name in structure.fields(grid))
     for owner, grid in grids.items():
         of_grid = aside(_own(file[f"HDFEOS/GRIDS/{owner}"])) if f"HDFEOS/GRIDS/{owner}" in file else {}
         for name, dimensions in structure.fields(grid).items():
             field = file.get(f"HDFEOS/GRIDS/{owner}/Data Fields/{name}")
             if field is not None:
                 along = tuple(structure.dimension(each, owner, len(grids)) for each in dimensions)
-                own = identifier(name if counts[identifier(name)] == 1 else f"{name}_{owner}")
-                arrays.append(Array(own, along, field.shape, field.dtype, field.__getitem__, _own(field) | of_grid))
+                own = _own(field) | of_grid
+                arrays.append(Array(identifier(name), along, field.shape, field.dtype, field.__getitem__, own))
         arrays += structure.place(grid, arrays, len(grids))
     further = file.get("HDFEOS/ADDITIONAL/FILE_ATTRIBUTES")
     attributes = _own(file) | ({} if further is None else _own(further))
     products.restate_packing(arrays, attributes)
     products.declare_unsigned(arrays)
+    structure.name_apart(arrays, metadata)
     return ArrayFile("HDF-EOS5", arrays, attributes | _own(information))
 
 

@@ -42,6 +42,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
         arrays += products.place_trmm_grid(arrays, attributes)
     products.restate_packing(arrays, attributes)
     products.declare_unsigned(arrays)
+    structure.name_apart(arrays, metadata)
     return ArrayFile("HDF4", arrays, attributes)
 
 

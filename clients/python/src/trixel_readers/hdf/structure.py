@@ -2,6 +2,7 @@
 
 import functools
 import math
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -51,6 +52,19 @@ def place(grid: Mapping[str, Any], arrays: list[Array], owner_count: int) -> lis
     for array in own:
         array.attributes["coordinates"] = " ".join(each.name for each in found)
     return found
+
+
+def name_apart(arrays: list[Array], metadata: str) -> None:
+    """Adds its swath's or grid's name to each field whose own name another has too."""
+    suffixes = [identifier(f"_{owner}") for owner in re.findall(r'\b(?:Swath|Grid)Name\s*=\s*"([^"]*)"', metadata)]
+    by_name: dict[str, list[Array]] = {}
+    for array in arrays:
+        by_name.setdefault(array.name, []).append(array)
+    for name, namesakes in by_name.items():
+        if len(namesakes) > 1:
+            namesakes[-1].attributes["/former_name"] = name
+            for array in namesakes:
+                array.name += max(filter("".join(array.dimensions).endswith, suffixes), key=len, default="")
 
 
 @functools.lru_cache(16)

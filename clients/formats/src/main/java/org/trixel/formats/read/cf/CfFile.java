@@ -84,7 +84,9 @@ public final class CfFile {
         PackingChoice packing = PackingChoice.of(draft.settled());
         List<FileArray> arrays = RaggedArrays.unfold(
                 ForeignCoordinates.restate(FileMethods.restate(
-                        LostLetters.namedAsStored(ProductAttributes.restate(file, packing, cache), variables), file)),
+                        FormerNames.namedAsStored(
+                                ProductAttributes.restate(file, packing, cache), isSample ? List.of() : variables),
+                        file)),
                 variables,
                 cache);
         var directory = new ArrayDirectory(ProjectedPositions.addTo(

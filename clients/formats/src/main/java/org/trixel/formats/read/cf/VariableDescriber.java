@@ -60,7 +60,7 @@ record VariableDescriber(
                     identifying,
                     isRunning ? TimeSampling.RUNNING_TOTAL : samplingOf.apply(variable));
             described.add(inDataset(variable)
-                    .map(stored -> LostLetters.asStored(own, stored))
+                    .map(stored -> FormerNames.asStored(own, stored))
                     .orElse(own));
         }
         return List.copyOf(described);

@@ -5,6 +5,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.dataset.Variable.Dimension;
@@ -12,23 +13,27 @@ import org.trixel.model.dataset.Variable.ScalarCoordinate;
 
 /**
  * Lets a dataset of release 0.2 take the next files of its series. That release read HDF5's text as ASCII, and so
- * recorded U+FFFD for each byte of any other letter.
+ * recorded U+FFFD for each byte of any other letter. It also knew the last of several HDF-EOS fields by their shared name.
  */
-final class LostLetters {
+final class FormerNames {
     private static final char LOST = '\uFFFD';
 
-    private LostLetters() {}
+    private FormerNames() {}
 
     /** @param wanted the names of the dataset's variables */
     static List<FileArray> namedAsStored(List<FileArray> arrays, List<String> wanted) {
         return arrays.stream()
                 .map(array -> new FileArray(
                         array.group(),
-                        asStored(array.name(), wanted),
+                        wanted.contains(formerNameOf(array)) ? formerNameOf(array) : asStored(array.name(), wanted),
                         array.dimensions(),
                         array.attributes(),
                         array.content()))
                 .toList();
+    }
+
+    private static String formerNameOf(FileArray array) {
+        return array.attributes().text(ArrayAttributes.FORMER_NAME);
     }
 
     static Variable asStored(Variable found, Variable stored) {

@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.dataset.Variable;
 
-class LostLettersTest {
+class FormerNamesTest {
     private static Variable in(String units) {
         return new Variable("t", units, List.of());
     }
@@ -14,13 +14,13 @@ class LostLettersTest {
     @Test
     void aDatasetWithGarbledUnitsTakesItsNextFile() {
         for (Variable stored : List.of(in("\uFFFD\uFFFDC"), in("\uFFFDC"))) {
-            assertThat(LostLetters.asStored(in("°C"), stored)).isEqualTo(stored);
-            assertThat(LostLetters.asStored(in("°F"), stored)).isEqualTo(in("°F"));
+            assertThat(FormerNames.asStored(in("°C"), stored)).isEqualTo(stored);
+            assertThat(FormerNames.asStored(in("°F"), stored)).isEqualTo(in("°F"));
         }
     }
 
     @Test
     void soundUnitsAreToldApart() {
-        assertThat(LostLetters.asStored(in("см"), in("мм"))).isEqualTo(in("см"));
+        assertThat(FormerNames.asStored(in("см"), in("мм"))).isEqualTo(in("см"));
     }
 }
