@@ -88,6 +88,16 @@ def test_each_file_of_a_large_ingest_keeps_its_own_description(mirror, tmp_path)
     assert "2020-01-21" in refusal(mirror, "many", *files("b"))
 
 
+def test_an_export_keeps_its_dataset_s_constants(mirror, tmp_path):
+    for member in (1, 2):
+        load(mirror, f"m{member}", saved(days(2 * member, mem=member), tmp_path / f"{member}.nc"), constant="mem")
+    files = mirror.cluster.json("export", "m2", "-o", tmp_path / "out")["files"]
+    assert "mem is 2" in refusal(mirror, "m1", *files)
+    assert replaced(mirror, "m2", *files) == 2
+    load(mirror, "copy", *files)
+    assert "mem is 1" in refusal(mirror, "copy", tmp_path / "1.nc")
+
+
 def test_the_option_replaces_another_experiment_too(mirror, tmp_path):
     load(mirror, "scenarios", saved(days(experiment_id="ssp126"), tmp_path / "a.nc"))
     assert replaced(mirror, "scenarios", saved(days(experiment_id="ssp585"), tmp_path / "b.nc"), replace=True) == 2

@@ -64,7 +64,7 @@ class Archive:
         dataset.halo_millimetres, dataset.halo_milliseconds = distance, duration
 
     def ingest(self, name, *files, version=None, **hints):
-        """Any hints override the dataset's, for these files. `replace=True` replaces namesakes and other experiments."""
+        """Any hints override the dataset's, for these files. `replace=True` replaces namesakes and other runs."""
         replaces_namesakes = hints.pop("replace", False)
         dataset = self.dataset(name)
         hints = ({"time": None, "timeless": False} if {"time", "timeless"} & set(hints) else {}) | hints

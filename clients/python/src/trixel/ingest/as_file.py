@@ -67,4 +67,5 @@ def _survives_encoding(name: str, variable: xr.Variable) -> bool:
     """Joining files keeps the packing of the first, which the values of the others may not fit."""
     if variable.encoding.get("dtype", variable.dtype) == variable.dtype:
         return True
-    return bool(decode_cf_variable(name, encode_cf_variable(variable), decode_timedelta=False).equals(variable))
+    read_back = decode_cf_variable(name, encode_cf_variable(variable), decode_timedelta=False)
+    return xr.DataArray(read_back).equals(xr.DataArray(variable))

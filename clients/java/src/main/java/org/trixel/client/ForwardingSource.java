@@ -6,8 +6,8 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 
 /** A {@link CellSource} that passes every call on to another, for views that change a few. */
@@ -59,7 +59,7 @@ abstract class ForwardingSource implements CellSource {
     }
 
     @Override
-    public Optional<Description> description() {
+    public Optional<FileDescription> description() {
         return source.description();
     }
 

@@ -9,8 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.protocol.DescriptionWire;
 import org.trixel.protocol.v1.DescriptionProto;
 import org.trixel.protocol.v1.IngestManifest;
@@ -25,7 +25,7 @@ final class UnitSources {
 
     private final List<Source> byUnit = new ArrayList<>();
     private final Map<Long, DescriptionProto> descriptions = new HashMap<>();
-    private @Nullable Description first;
+    private @Nullable FileDescription first;
     private long firstKey;
 
     /** Returns the bytes that its description adds to the manifest. */
@@ -67,7 +67,7 @@ final class UnitSources {
         return manifest;
     }
 
-    private long keep(Description description) {
+    private long keep(FileDescription description) {
         if (description.equals(first)) {
             return firstKey;
         }

@@ -5,19 +5,19 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongFunction;
-import org.trixel.model.dataset.Description;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.protocol.v1.DescriptionProto;
 
-/** Converts a {@link Description} to and from the form that the catalog keeps. */
+/** Converts a {@link FileDescription} to and from the form that the catalog keeps. */
 public final class DescriptionWire {
     private DescriptionWire() {}
 
-    public static DescriptionProto encode(Description description) {
+    public static DescriptionProto encode(FileDescription description) {
         return encode(description, description.facts().keySet(), 0);
     }
 
     /** @param places where it differs from the description whose key is {@code base} */
-    public static DescriptionProto encode(Description description, Collection<String> places, long base) {
+    public static DescriptionProto encode(FileDescription description, Collection<String> places, long base) {
         DescriptionProto.Builder proto = DescriptionProto.newBuilder().setBase(base);
         places.forEach(place -> proto.addPlaces(place).addValues(description.at(place)));
         long hash = Hashing.sha256().hashBytes(proto.build().toByteArray()).asLong();
@@ -25,13 +25,13 @@ public final class DescriptionWire {
     }
 
     /** @param byKey finds its base, if it has one */
-    public static Description decode(DescriptionProto proto, LongFunction<DescriptionProto> byKey) {
+    public static FileDescription decode(DescriptionProto proto, LongFunction<DescriptionProto> byKey) {
         Map<String, String> facts = new HashMap<>();
         if (proto.getBase() != 0) {
             addTo(facts, byKey.apply(proto.getBase()));
         }
         addTo(facts, proto);
-        return Description.of(facts);
+        return FileDescription.of(facts);
     }
 
     private static void addTo(Map<String, String> facts, DescriptionProto proto) {

@@ -30,6 +30,9 @@ public record ExportNote(
         String restart) {
     public static final String ATTRIBUTE = "trixel_export";
 
+    /** The global attribute with the constants of the dataset's reading, if it has any. */
+    public static final String CONSTANTS = "trixel_constants";
+
     private static final ObjectMapper JSON = new ObjectMapper()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);

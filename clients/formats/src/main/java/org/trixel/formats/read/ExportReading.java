@@ -75,7 +75,31 @@ record ExportReading(ArrayFile file, ExportNote note) {
         if (dataset.isEmpty()) {
             settle(cells.schema(), draft);
         }
+        holdConstants(dataset.isEmpty(), draft);
         return cells;
+    }
+
+    /** Gives a new dataset the constants of the old, and compares those with any other's. */
+    private void holdConstants(boolean isSample, ReadingDraft draft) {
+        Reading given = draft.settled();
+        if (given.says(ReadingKey.IGNORE_LEVELS, "true")) {
+            return;
+        }
+        String own = file.globalAttributes().text(ExportNote.CONSTANTS);
+        Map<String, String> wanted = given.pairs(ReadingKey.CONSTANT);
+        given.with(ReadingKey.CONSTANT, own).pairs(ReadingKey.CONSTANT).forEach((place, value) -> {
+            String name = place.substring(place.indexOf(':') + 1);
+            if (!wanted.getOrDefault(place, value).equals(value)
+                    && !given.items(ReadingKey.IGNORE).contains(name)) {
+                draft.ask(
+                        ("it was exported from a dataset whose %1$s is %2$s, but this one's reading has %3$s. Create a"
+                                        + " dataset for it; or if that changes nothing, give `--ignore %1$s`")
+                                .formatted(name, value, wanted.get(place)));
+            }
+        });
+        if (isSample && !given.has(ReadingKey.CONSTANT)) {
+            draft.settle(ReadingKey.CONSTANT, own);
+        }
     }
 
     private ExportNote.Series named(String path) {

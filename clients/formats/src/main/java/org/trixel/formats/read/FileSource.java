@@ -27,8 +27,8 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 
@@ -41,7 +41,7 @@ record FileSource(
         FileEdition edition,
         ArrayFile arrays,
         CfFile cells,
-        Optional<Description> description,
+        Optional<FileDescription> description,
         BiConsumer<Integer, Long> outOfRange)
         implements CellSource {
 
@@ -66,7 +66,7 @@ record FileSource(
             ArrayFile arrays = FormatDetector.open(path, draft.settled(), paths);
             try {
                 CfFile cells;
-                Description description;
+                FileDescription description;
                 try {
                     var cache = new ChunkCache(cacheBytes);
                     Optional<ExportReading> export = ExportReading.of(arrays);
@@ -75,7 +75,7 @@ record FileSource(
                             : new CfFile(
                                     arrays, baseName(path), paths, dataset, draft, cache, UnaryOperator.identity());
                     description = export.isPresent()
-                            ? Description.ofExport(export.get().note().dataset())
+                            ? FileDescription.ofExport(export.get().note().dataset())
                             : cells.description();
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());

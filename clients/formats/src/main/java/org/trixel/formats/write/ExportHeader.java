@@ -94,6 +94,8 @@ final class ExportHeader {
                 dataset.readerOptions().getOrDefault(Restart.KEY, ""));
         Map<String, Object> attributes = new LinkedHashMap<>();
         attributes.put(ExportNote.ATTRIBUTE, note.toJson());
+        attributes.compute(
+                ExportNote.CONSTANTS, (_, _) -> dataset.readerOptions().get("constant"));
         attributes.put("Conventions", "CF-1.11");
         attributes.put("snapshot", snapshot.version());
         attributes.put("snapshot_id", snapshot.toString());

@@ -15,8 +15,8 @@ import org.trixel.model.cells.FloatArrayPool;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.PositionDigest;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -46,7 +46,7 @@ public final class SlabSource implements StreamedSource {
     private final Schema schema;
     private final List<IngestUnit> units;
     private final Experiment experiment;
-    private final Optional<Description> description;
+    private final Optional<FileDescription> description;
     private final CutterLimits limits;
     private final Supplier<Slab> slabs;
 
@@ -79,7 +79,7 @@ public final class SlabSource implements StreamedSource {
         this.experiment = new Experiment(header.getExperiment());
         this.description = Optional.of(header)
                 .filter(SlabSourceProto::hasSaid)
-                .map(given -> Description.of(given.getSaid().getFactsMap()));
+                .map(given -> FileDescription.of(given.getSaid().getFactsMap()));
         this.slabs = slabs;
         try {
             this.schema = DatasetWire.decodeSchema(header.getSchema());
@@ -292,7 +292,7 @@ public final class SlabSource implements StreamedSource {
     }
 
     @Override
-    public Optional<Description> description() {
+    public Optional<FileDescription> description() {
         return description;
     }
 

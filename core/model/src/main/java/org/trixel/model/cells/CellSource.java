@@ -2,8 +2,8 @@ package org.trixel.model.cells;
 
 import java.util.List;
 import java.util.Optional;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.TrixelException;
@@ -33,7 +33,7 @@ public interface CellSource extends AutoCloseable {
     }
 
     /** What its file says of itself. Without that, its units replace any. */
-    default Optional<Description> description() {
+    default Optional<FileDescription> description() {
         return Optional.empty();
     }
 

@@ -7,14 +7,14 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Description;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DescriptionWire;
 import org.trixel.protocol.v1.DescriptionProto;
 import org.trixel.protocol.v1.IngestManifest;
 
-/** Compares the {@link Description} of each new unit with that of the stored one that it would replace. */
+/** Compares the {@link FileDescription} of each new unit with that of the stored one that it would replace. */
 record DescriptionCheck(IngestRegistry registry, Dataset dataset) {
     private static final int DIFFERENCES_SHOWN = 5;
 
@@ -29,11 +29,11 @@ record DescriptionCheck(IngestRegistry registry, Dataset dataset) {
             if (storedKey == 0 || storedKey == fitting[index]) {
                 continue;
             }
-            Description stored = DescriptionWire.decode(inCatalog.apply(storedKey), inCatalog);
-            Description given = DescriptionWire.decode(
+            FileDescription stored = DescriptionWire.decode(inCatalog.apply(storedKey), inCatalog);
+            FileDescription given = DescriptionWire.decode(
                     manifest.getDescriptions(index),
                     key -> Iterables.find(manifest.getDescriptionsList(), each -> each.getKey() == key));
-            if (!given.equals(stored) && !given.equals(Description.ofExport(dataset.name()))) {
+            if (!given.equals(stored) && !given.equals(FileDescription.ofExport(dataset.name()))) {
                 return Optional.of(refusal(nameOf(manifest, unit), stored, given));
             }
             fitting[index] = storedKey;
@@ -41,7 +41,7 @@ record DescriptionCheck(IngestRegistry registry, Dataset dataset) {
         return Optional.empty();
     }
 
-    private TrixelException refusal(String unit, Description stored, Description given) {
+    private TrixelException refusal(String unit, FileDescription stored, FileDescription given) {
         List<String> places = stored.differencesFrom(given);
         return new TrixelException(
                 ErrorCode.SCHEMA_MISMATCH,

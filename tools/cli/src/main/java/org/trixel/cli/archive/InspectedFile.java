@@ -16,8 +16,8 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -144,7 +144,7 @@ record InspectedFile(
         }
 
         @Override
-        public Optional<Description> description() {
+        public Optional<FileDescription> description() {
             return opened().description();
         }
 

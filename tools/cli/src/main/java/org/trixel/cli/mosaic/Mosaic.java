@@ -22,7 +22,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Description;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -232,8 +232,8 @@ public final class Mosaic implements CellSource {
     }
 
     @Override
-    public Optional<Description> description() {
-        return Optional.of(Description.of(saidByAll));
+    public Optional<FileDescription> description() {
+        return Optional.of(FileDescription.of(saidByAll));
     }
 
     @Override

@@ -21,8 +21,8 @@ import org.trixel.formats.read.reading.ShippedReading;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 
@@ -44,7 +44,7 @@ public final class CfFile {
     private final List<Integer> stored;
 
     private final Experiment experiment;
-    private final Description description;
+    private final FileDescription description;
     private final String timeSource;
     private final Schema schema;
     private final LayerReaders layers;
@@ -208,7 +208,7 @@ public final class CfFile {
         return experiment;
     }
 
-    public Description description() {
+    public FileDescription description() {
         return description;
     }
 

@@ -12,15 +12,15 @@ import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
-import org.trixel.model.dataset.Description;
+import org.trixel.model.dataset.FileDescription;
 
 /**
- * Gathers a file's {@link Description}: the attributes of the file, its groups and the variables that are stored, and its
+ * Gathers a file's {@link FileDescription}: the attributes of the file, its groups and the variables that are stored, and its
  * single values. It judges none of them, and leaves out only those that the reading takes for a packing.
  */
 record FileDescriber(
         ArrayFile file, ArrayDirectory directory, CoordinateFrame frame, PackingChoice packing, ChunkCache cache) {
-    Description describe(List<FileArray> variables) throws IOException {
+    FileDescription describe(List<FileArray> variables) throws IOException {
         Map<String, String> said = new HashMap<>();
         file.groupAttributes().get().forEach((group, attributes) -> add(group.substring(1), attributes, said));
         for (FileArray variable : variables) {
@@ -38,7 +38,7 @@ record FileDescriber(
                                 .trim());
             }
         }
-        return Description.of(said);
+        return FileDescription.of(said);
     }
 
     private void add(String owner, ArrayAttributes given, Map<String, String> said) {

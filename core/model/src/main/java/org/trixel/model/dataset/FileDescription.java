@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  * @param facts each value by its <i>place</i>: {@code :attribute} for a global one, {@code owner:attribute} for a variable's
  *     or a group's, and the bare name of an array with a single value
  */
-public record Description(ImmutableSortedMap<String, String> facts) {
+public record FileDescription(ImmutableSortedMap<String, String> facts) {
     private static final int MAX_LETTERS = 100;
     private static final int LETTERS_SHOWN = 80;
     private static final int MAX_TOTAL_LETTERS = 16_384;
@@ -44,7 +44,7 @@ public record Description(ImmutableSortedMap<String, String> facts) {
             + ")");
 
     /** Leaves out what is harmless or empty, and abbreviates the rest. */
-    public static Description of(Map<String, String> said) {
+    public static FileDescription of(Map<String, String> said) {
         SortedMap<String, String> kept = new TreeMap<>();
         SortedMap<String, String> excess = new TreeMap<>();
         long letters = 0;
@@ -61,16 +61,16 @@ public record Description(ImmutableSortedMap<String, String> facts) {
         if (!excess.isEmpty()) {
             kept.put(EXCESS, checksumOf(excess.toString()));
         }
-        return new Description(ImmutableSortedMap.copyOfSorted(kept));
+        return new FileDescription(ImmutableSortedMap.copyOfSorted(kept));
     }
 
     /** That of a file that {@code export} wrote, whose steps may come from many files. */
-    public static Description ofExport(String dataset) {
+    public static FileDescription ofExport(String dataset) {
         return of(Map.of("exported dataset", dataset));
     }
 
     /** The places where the two differ, or only one says anything. */
-    public List<String> differencesFrom(Description other) {
+    public List<String> differencesFrom(FileDescription other) {
         return Sets.union(facts.keySet(), other.facts.keySet()).stream()
                 .filter(place -> !at(place).equals(other.at(place)))
                 .toList();
