@@ -1,11 +1,13 @@
 package org.trixel.client;
 
 import java.util.List;
+import java.util.Optional;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 
 /** A {@link CellSource} that passes every call on to another, for views that change a few. */
@@ -54,6 +56,11 @@ abstract class ForwardingSource implements CellSource {
     @Override
     public Experiment experiment() {
         return source.experiment();
+    }
+
+    @Override
+    public Optional<FileDescription> description() {
+        return source.description();
     }
 
     @Override

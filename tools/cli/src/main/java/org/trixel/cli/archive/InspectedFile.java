@@ -17,6 +17,7 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -140,6 +141,11 @@ record InspectedFile(
         @Override
         public Experiment experiment() {
             return experiment;
+        }
+
+        @Override
+        public Optional<FileDescription> description() {
+            return opened().description();
         }
 
         @Override

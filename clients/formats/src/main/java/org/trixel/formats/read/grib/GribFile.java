@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -168,6 +170,13 @@ public final class GribFile {
         if (fields.stream().anyMatch(field -> field.secondLevel().isPresent())) {
             attributes = attributes.with("second_levels", secondLevelsOf(fields));
         }
+        attributes = attributes.with(
+                ArrayAttributes.ASIDE + "typeOfGeneratingProcess",
+                fields.stream()
+                        .map(field -> String.valueOf(field.product().process()))
+                        .distinct()
+                        .sorted()
+                        .collect(Collectors.joining(" ")));
         var scalars = new ArrayList<String>();
         first.parameter().definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
         first.otherSurface().ifPresent(kind -> scalars.add(coordinates.scalar("second_surface", kind)));
@@ -175,7 +184,28 @@ public final class GribFile {
                 && fields.stream().map(GribField::member).distinct().count() == 1) {
             scalars.add(coordinates.scalar("realization", first.member().get()));
         }
-        return attributes.with("coordinates", String.join(" ", scalars));
+        return withRun(attributes, fields).with("coordinates", String.join(" ", scalars));
+    }
+
+    /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times. */
+    private static ArrayAttributes withRun(ArrayAttributes attributes, List<GribField> fields) {
+        var starts = new TreeSet<Long>();
+        var leads = new TreeSet<Long>();
+        for (GribField field : fields) {
+            long start = field.product().referenceTime().orElse(field.period().end());
+            starts.add(start);
+            leads.add(field.period().end() - start);
+        }
+        if (leads.last() <= 0) {
+            return attributes;
+        }
+        return starts.size() == 1
+                ? attributes.with(
+                        ArrayAttributes.ASIDE + "reference_time",
+                        Instant.ofEpochMilli(starts.first()).toString())
+                : attributes.with(
+                        ArrayAttributes.ASIDE + "lead_times",
+                        leads.stream().map(Durations::format).collect(Collectors.joining(" ")));
     }
 
     /** A dimension has only where its layers begin. Files are compared by this attribute, as by any that names levels. */
