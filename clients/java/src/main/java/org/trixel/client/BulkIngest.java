@@ -138,6 +138,7 @@ final class BulkIngest {
 
     private IngestReply.Committed sendAndCommit(Runnable checkpoint) {
         List<Integer> toSend = IntStream.range(0, parts.size()).boxed().toList();
+        Runnable checkEditions = files.pinEditions(parts);
         for (int round = 0; round < MAX_ROUNDS; round++) {
             try (TaskGroup senders = new TaskGroup(width)) {
                 for (int part : toSend) {
@@ -147,6 +148,7 @@ final class BulkIngest {
                 }
                 senders.awaitAll();
             }
+            checkEditions.run();
             PartsReply reply = commit();
             if (reply.hasCommitted()) {
                 return reply.getCommitted();

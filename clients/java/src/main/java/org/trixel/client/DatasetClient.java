@@ -3,15 +3,18 @@ package org.trixel.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.SnapshotName;
@@ -43,10 +46,14 @@ final class DatasetClient {
                 .setId(UUID.randomUUID().toString())
                 .setDataset(DatasetWire.encode(dataset))
                 .setForce(force);
-        nodes.call(
-                ClientsGrpc.getCreateDatasetMethod(),
-                millis -> request.setTimeoutMillis(millis).build(),
-                timeout);
+        nodes.withFailover(nodes.deadline(timeout, ProgressListener.NONE), node -> {
+            if (dataset.schema().variables().stream().anyMatch(Variable::holdsRunningTotals)) {
+                node.requireGuards("keep running totals from being summed");
+            }
+            var _ = node.ask(
+                    ClientsGrpc.getCreateDatasetMethod(),
+                    request.setTimeoutMillis(node.waitMillis()).build());
+        });
     }
 
     void widenHalo(
@@ -103,7 +110,23 @@ final class DatasetClient {
                 .getVersion();
     }
 
+    /** Nodes of earlier releases do not refuse a drop that cannot be undone. */
+    private void checkDropsAreKept() {
+        nodes.withFailover(nodes.deadline(timeout, ProgressListener.NONE), node -> {
+            node.requireGuards("drop a dataset but for good, with --purge");
+            if (!node.hasFormat(7)) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "A drop that can be undone needs format 7, so an operator must first run 'trixel upgrade finalize'."
+                                + " To drop the dataset for good, add --purge.");
+            }
+        });
+    }
+
     long dropDataset(String dataset, boolean purge) {
+        if (!purge) {
+            checkDropsAreKept();
+        }
         DropRequest.Builder request = DropRequest.newBuilder()
                 .setPurge(purge)
                 .setId(UUID.randomUUID().toString())
@@ -156,13 +179,16 @@ final class DatasetClient {
 
     Map<Long, String> unitOrigins(String name) {
         Map<Long, String> origins = new HashMap<>();
+        Set<Long> lost = new HashSet<>();
         DescribeRequest.Builder request = requestFor(name).setOriginsFrom(Long.MIN_VALUE);
         while (true) {
             var page = describe(request).getDatasets(0).getOrigins();
             page.getOriginsList()
                     .forEach(
                             origin -> origin.getUnitsList().forEach(unit -> origins.put(unit, origin.getSnapshotId())));
+            lost.addAll(page.getLostList());
             if (!page.hasNext()) {
+                origins.keySet().removeAll(lost);
                 return origins;
             }
             request.setOriginsFrom(page.getNext());

@@ -1,6 +1,7 @@
 package org.trixel.client;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -64,6 +65,11 @@ abstract class ForwardingSource implements CellSource {
     @Override
     public int columns() {
         return source.columns();
+    }
+
+    @Override
+    public Supplier<String> presentEdition() {
+        return source.presentEdition();
     }
 
     @Override

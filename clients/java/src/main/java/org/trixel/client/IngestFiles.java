@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -50,7 +53,7 @@ final class IngestFiles {
     }
 
     /** @param steps in order; empty for a granule */
-    private record Header(long[] steps, String granule, long cellsOfUnit) {
+    private record Header(long[] steps, String granule, long cellsOfUnit, String name, Supplier<String> edition) {
         static Header of(CellSource source) {
             List<IngestUnit> units = source.units();
             long[] steps = units.stream()
@@ -60,7 +63,12 @@ final class IngestFiles {
                     .toArray();
             String granule =
                     !units.isEmpty() && units.getFirst() instanceof IngestUnit.Granule(String name) ? name : "";
-            return new Header(steps, granule, (long) source.rows() * source.columns());
+            return new Header(
+                    steps, granule, (long) source.rows() * source.columns(), source.name(), source.presentEdition());
+        }
+
+        boolean hasUnitsOf(Header other) {
+            return Arrays.equals(steps, other.steps) && granule.equals(other.granule);
         }
 
         int units() {
@@ -127,12 +135,31 @@ final class IngestFiles {
                 && headers.stream().mapToLong(Header::units).sum() <= limits.maxUnits();
     }
 
+    /** Notes the edition of each file that lies in several parts. Returns a check that refuses any which has changed since. */
+    Runnable pinEditions(List<Part> parts) {
+        Set<Integer> seen = new HashSet<>();
+        Map<Integer, String> pinned = new HashMap<>();
+        parts.stream()
+                .flatMap(part -> part.slices().stream())
+                .filter(slice -> !seen.add(slice.file()))
+                .forEach(slice -> pinned.computeIfAbsent(
+                        slice.file(), file -> headers.get(file).edition().get()));
+        return () -> pinned.forEach((file, edition) -> {
+            if (!edition.equals(headers.get(file).edition().get())) {
+                throw CellSource.changed(headers.get(file).name());
+            }
+        });
+    }
+
     /** Opens a slice's file for the action. */
     void open(Slice slice, Consumer<CellSource> action) {
         try (CellSource source = files.get(slice.file()).apply(dataset)) {
             Lock lock = locks.getUnchecked(source);
             lock.lock();
             try {
+                if (!Header.of(source).hasUnitsOf(headers.get(slice.file()))) {
+                    throw CellSource.changed(source.name());
+                }
                 action.accept(new StepRange(source, slice.times()));
             } finally {
                 lock.unlock();

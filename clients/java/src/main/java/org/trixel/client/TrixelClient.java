@@ -235,7 +235,7 @@ public final class TrixelClient implements AutoCloseable {
 
     /**
      * For each of a dataset's steps or granules, by its {@code IngestUnit.key}, the full name of the version that wrote
-     * it. Empty if the node that answers is of an earlier release.
+     * it. Those with a lost piece are left out. Empty if the node that answers is of an earlier release.
      */
     public Map<Long, String> unitOrigins(String dataset) {
         return datasets.unitOrigins(dataset);

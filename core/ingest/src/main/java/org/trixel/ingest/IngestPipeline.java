@@ -281,7 +281,9 @@ public final class IngestPipeline implements AutoCloseable {
     private List<UnitExtent> extentsToRecord(Batch batch) {
         Schema schema = dataset.schema();
         return batch.units().length > 1
-                        && (schema.geometry() instanceof Geometry.Swath || schema.timing() == Schema.Timing.BOUNDED)
+                        && (schema.geometry() instanceof Geometry.Swath
+                                || schema.timing() == Schema.Timing.BOUNDED
+                                || batch.hasUnequalUnits())
                 ? batch.unitExtents()
                 : List.of();
     }

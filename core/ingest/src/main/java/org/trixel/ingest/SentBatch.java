@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.trixel.model.tile.UnitExtent;
 import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.ModelWire;
@@ -13,6 +14,7 @@ import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.TileSetProto;
+import org.trixel.protocol.v1.UnitExtentProto;
 
 /** What a manifest needs to know of a batch, without its bytes. Thread-safe. */
 final class SentBatch {
@@ -26,7 +28,9 @@ final class SentBatch {
         description = BatchManifest.newBuilder()
                 .setFootprint(TileSetWire.encode(batch.planned().keySet()))
                 .addAllUnits(Ints.asList(batch.units()))
-                .addAllUnitExtents(unitExtents.stream().map(ModelWire::encode).toList())
+                .addAllUnitExtents(IntStream.range(0, unitExtents.size())
+                        .mapToObj(place -> encode(unitExtents.get(place), batch, place))
+                        .toList())
                 .setTimes(ModelWire.encode(batch.times()))
                 .addAllOwnedTimes(
                         batch.ownedTimes().stream().map(ModelWire::encode).toList())
@@ -50,5 +54,12 @@ final class SentBatch {
         receipts.forEach(
                 (receipt, tiles) -> manifest.addReceipts(receipt.toBuilder().setTiles(tiles)));
         return manifest.build();
+    }
+
+    private static UnitExtentProto encode(UnitExtent extent, Batch batch, int place) {
+        UnitExtentProto plain = ModelWire.encode(extent);
+        return batch.hasUnequalUnits()
+                ? plain.toBuilder().setCells(batch.unitCells().get(place)).build()
+                : plain;
     }
 }

@@ -91,6 +91,7 @@ final class JobBinder {
                         driver,
                         grid,
                         spec.formats().hasEarlierRules(),
+                        spec.formats().isGrandfathered(),
                         dataset -> Optional.ofNullable(inputs.get(dataset.name()))
                                 .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);

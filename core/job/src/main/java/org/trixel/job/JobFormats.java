@@ -6,9 +6,10 @@ package org.trixel.job;
  *
  * @param ofSnapshot the format in which the job's snapshot was made
  * @param ofPartials one that every node could run when the job was submitted
+ * @param isGrandfathered whether it is a confirmed job that release 517434b7 may have admitted, so that no later refusal applies
  */
-public record JobFormats(int ofSnapshot, int ofPartials) {
-    static final JobFormats NEWEST = new JobFormats(Integer.MAX_VALUE, Integer.MAX_VALUE);
+public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered) {
+    static final JobFormats NEWEST = new JobFormats(Integer.MAX_VALUE, Integer.MAX_VALUE, false);
 
     /** Whether a snapshot of this format takes every step as stamped, and gives a centre at 90 N to the side north of it. */
     public static boolean hasEarlierRules(int format) {

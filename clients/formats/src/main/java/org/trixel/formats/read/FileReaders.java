@@ -91,6 +91,9 @@ public final class FileReaders {
 
     /** False only if it can be read, and does not begin as any format of data or any archive does. */
     public static boolean mayHoldData(Path file) {
+        if (Files.isDirectory(file) && Files.isReadable(file) && Files.isExecutable(file)) {
+            return isStore(file);
+        }
         try {
             return !Files.isRegularFile(file) || FormatDetector.isOfKnownFormat(file);
         } catch (IOException | UnreadableFile _) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
@@ -68,9 +69,15 @@ record FileSource(
                     var cache = new ChunkCache(cacheBytes);
                     Optional<ExportReading> export = ExportReading.of(arrays);
                     cells = export.isPresent()
-                            ? export.get().interpret(baseName(path), paths, dataset, draft, cache)
+                            ? export.get().interpret(GranuleName.of(path), paths, dataset, draft, cache)
                             : new CfFile(
-                                    arrays, baseName(path), paths, dataset, draft, cache, UnaryOperator.identity());
+                                    arrays,
+                                    GranuleName.of(path),
+                                    paths,
+                                    dataset,
+                                    draft,
+                                    cache,
+                                    UnaryOperator.identity());
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());
                     throw e;
@@ -146,6 +153,12 @@ record FileSource(
     }
 
     @Override
+    public Supplier<String> presentEdition() {
+        Path file = errors.file();
+        return () -> FileFingerprint.of(file);
+    }
+
+    @Override
     public int rows() {
         return cells.rows();
     }
@@ -199,9 +212,5 @@ record FileSource(
             edition.checkNotRewritten();
             return read;
         });
-    }
-
-    private static String baseName(Path path) {
-        return String.valueOf(path.toAbsolutePath().normalize().getFileName());
     }
 }

@@ -3,6 +3,7 @@ package org.trixel.formats.read;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,6 +40,7 @@ final class FormatDetector {
     /** @param variables those that will be read; empty for all */
     static ArrayFile open(Path path, Reading reading, List<String> variables) throws IOException {
         if (Files.isDirectory(path)) {
+            path.getFileSystem().provider().checkAccess(path, AccessMode.READ, AccessMode.EXECUTE);
             return ZarrStore.open(path);
         }
         if (!Files.isRegularFile(path)) {
@@ -71,6 +73,12 @@ final class FormatDetector {
                     || head.matches("(?s).*GRIB...[\1\2].*")
                     || Hdf5File.recognises(bytes)
                     || GribFile.followsHeader(bytes);
+        }
+    }
+
+    static boolean isTiff(Path path) throws IOException {
+        try (var bytes = new FileBytes(path)) {
+            return TIFFS.stream().anyMatch(headOf(bytes)::startsWith);
         }
     }
 

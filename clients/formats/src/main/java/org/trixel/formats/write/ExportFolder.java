@@ -7,11 +7,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.trixel.formats.export.ExportNote;
 import org.trixel.model.cells.CellSink;
 import org.trixel.model.cells.IngestUnit;
@@ -59,6 +61,23 @@ public final class ExportFolder implements CellSink, AutoCloseable {
     /** In order of name, and so for a grid in order of time. */
     public List<Path> files() {
         return names.stream().map(folder::resolve).toList();
+    }
+
+    /** The files of earlier exports of the dataset that this one does not replace, in order of name. */
+    public List<Path> leftFromEarlier(String dataset) {
+        List<Path> left = new ArrayList<>();
+        try (Stream<Path> all = Files.list(folder)) {
+            for (Path file : all.sorted().toList()) {
+                if (!names.contains(String.valueOf(file.getFileName()))
+                        && Files.isReadable(file)
+                        && isExportOf(file, dataset)) {
+                    left.add(file);
+                }
+            }
+        } catch (IOException | UncheckedIOException e) {
+            throw failure(e);
+        }
+        return left;
     }
 
     @Override
@@ -113,7 +132,7 @@ public final class ExportFolder implements CellSink, AutoCloseable {
     }
 
     private static void checkReplaceable(Path file, Dataset dataset) throws IOException {
-        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !isExportOf(file, dataset)) {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !isExportOf(file, dataset.name())) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "'%s' exists and is no export of dataset '%s', so it will not be replaced. Choose another folder.",
@@ -122,13 +141,13 @@ public final class ExportFolder implements CellSink, AutoCloseable {
         }
     }
 
-    private static boolean isExportOf(Path file, Dataset dataset) throws IOException {
+    private static boolean isExportOf(Path file, String dataset) throws IOException {
         return Files.isRegularFile(file)
                 && MoreFiles.asByteSource(file)
                         .slice(0, HEAD_BYTES)
                         .asCharSource(StandardCharsets.ISO_8859_1)
                         .read()
-                        .contains(ExportNote.openingOf(dataset.name()));
+                        .contains(ExportNote.openingOf(dataset));
     }
 
     private TrixelException failure(Exception cause) {

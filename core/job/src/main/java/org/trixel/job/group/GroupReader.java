@@ -32,7 +32,7 @@ public final class GroupReader {
     /** The cost of a group up to which chunks have their largest size. A count costs 1. */
     private static final int ORDINARY_COST = 6;
 
-    private record RegionsKey(String sha256, Optional<String> label, boolean poleLiesNorth) {}
+    private record RegionsKey(String sha256, Optional<String> label, boolean poleLiesNorth, boolean takesLongEdges) {}
 
     /** Jobs with the same file share its index. Held weakly, so that none outlasts the plans whose memory it is counted in. */
     private static final Map<RegionsKey, SpaceGroups.Regions> REGIONS_IN_USE = CacheBuilder.newBuilder()
@@ -45,6 +45,7 @@ public final class GroupReader {
     private final Dataset driver;
     private final Optional<Dataset> gridDataset;
     private final boolean poleLiesNorth;
+    private final boolean takesLongEdges;
     private final Function<Dataset, Optional<Grouping>> ofStage;
 
     /**
@@ -57,11 +58,13 @@ public final class GroupReader {
             Dataset driver,
             Optional<Dataset> gridDataset,
             boolean poleLiesNorth,
+            boolean takesLongEdges,
             Function<Dataset, Optional<Grouping>> ofStage) {
         this.group = group;
         this.driver = driver;
         this.gridDataset = gridDataset;
         this.poleLiesNorth = poleLiesNorth;
+        this.takesLongEdges = takesLongEdges;
         this.ofStage = ofStage;
     }
 
@@ -163,10 +166,10 @@ public final class GroupReader {
             return new Stations(
                     regriddedDriver(), RegionFile.readPoints(regions, fileContent, label), sha256, region, method);
         }
-        RegionsKey key = new RegionsKey(sha256, label, poleLiesNorth);
+        RegionsKey key = new RegionsKey(sha256, label, poleLiesNorth, takesLongEdges);
         SpaceGroups.Regions known = REGIONS_IN_USE.get(key);
         if (known == null) {
-            RegionFile file = RegionFile.read(regions, fileContent, label);
+            RegionFile file = RegionFile.read(regions, fileContent, label, takesLongEdges);
             known = new SpaceGroups.Regions(
                     file.names(), poleLiesNorth ? file.index().withPoleToTheNorth() : file.index(), sha256);
             REGIONS_IN_USE.put(key, known);

@@ -33,16 +33,22 @@ public record RegionFile(List<String> names, RegionIndex index) {
 
     /** Labels each feature by its {@code name}, or else by its id. */
     public static RegionFile read(String regions, String fileContent) {
-        return read(regions, fileContent, Optional.empty());
+        return read(regions, fileContent, Optional.empty(), false);
     }
 
     /**
      * @param regions what the job has under that key: GeoJSON, or the name of a file
      * @param fileContent the text of that file, if it names one
      * @param label the property that labels the features
+     * @param takesLongEdges whether an edge of over 180 degrees goes as it is written, and is not refused
      */
-    public static RegionFile read(String regions, String fileContent, Optional<String> label) {
-        return read(regions, fileContent, label, "polygons", RegionFile::polygons);
+    public static RegionFile read(String regions, String fileContent, Optional<String> label, boolean takesLongEdges) {
+        return read(
+                regions,
+                fileContent,
+                label,
+                "polygons",
+                (features, names) -> polygons(features, names, takesLongEdges));
     }
 
     /** As {@link #read}, for a file of only Points. */
@@ -108,29 +114,31 @@ public record RegionFile(List<String> names, RegionIndex index) {
         return points;
     }
 
-    private static RegionFile polygons(List<GeoJson> features, List<String> names) throws IOException {
+    private static RegionFile polygons(List<GeoJson> features, List<String> names, boolean takesLongEdges)
+            throws IOException {
         List<Polygon> polygons = new ArrayList<>();
         for (int region = 0; region < features.size(); region++) {
-            collect(features.get(region), region, polygons);
+            collect(features.get(region), region, takesLongEdges, polygons);
         }
         return new RegionFile(names, new RegionIndex(polygons));
     }
 
-    private static void collect(GeoJson object, int region, List<Polygon> polygons) throws IOException {
+    private static void collect(GeoJson object, int region, boolean takesLongEdges, List<Polygon> polygons)
+            throws IOException {
         switch (object.type()) {
             case "Feature", "GeometryCollection" -> {
                 for (GeoJson child : object.children()) {
-                    collect(child, region, polygons);
+                    collect(child, region, takesLongEdges, polygons);
                 }
             }
-            case "Polygon" -> polygons.add(polygon(object.coordinates(), region));
+            case "Polygon" -> polygons.add(polygon(object.coordinates(), region, takesLongEdges));
             case "Point" ->
                 throw new IOException(
                         "feature %d has the type 'Point', which has no area (for values at points, add 'regrid: nearest' or 'regrid: bilinear')"
                                 .formatted(region));
             case "MultiPolygon" -> {
                 for (Object part : items(object.coordinates(), region)) {
-                    polygons.add(polygon(part, region));
+                    polygons.add(polygon(part, region, takesLongEdges));
                 }
             }
             default ->
@@ -139,14 +147,17 @@ public record RegionFile(List<String> names, RegionIndex index) {
         }
     }
 
-    private static Polygon polygon(@Nullable Object coordinates, int region) throws IOException {
+    private static Polygon polygon(@Nullable Object coordinates, int region, boolean takesLongEdges)
+            throws IOException {
         List<int[]> rings = new ArrayList<>();
         for (Object item : items(coordinates, region)) {
             if (!(item instanceof int[] ring) || ring.length < 6) {
                 throw new IOException(
                         "a ring of feature %d is not a list of three or more positions".formatted(region));
             }
-            checkEdges(ring, region);
+            if (!takesLongEdges) {
+                checkEdges(ring, region);
+            }
             rings.add(ring);
         }
         return new Polygon(region, rings);

@@ -159,8 +159,9 @@ class RegionFileTest {
     @Test
     void anyPropertyMayLabelTheFeatures() {
         String text = "{\"type\": \"Feature\", \"geometry\": null, \"properties\": {\"name\": \"a\", \"HYBAS\": 12}}";
-        assertThat(RegionFile.read("x", text, Optional.of("HYBAS")).names()).containsExactly("12");
-        assertThatThrownBy(() -> RegionFile.read("x", text, Optional.of("basin")))
+        assertThat(RegionFile.read("x", text, Optional.of("HYBAS"), false).names())
+                .containsExactly("12");
+        assertThatThrownBy(() -> RegionFile.read("x", text, Optional.of("basin"), false))
                 .hasMessageContaining("'basin'");
     }
 

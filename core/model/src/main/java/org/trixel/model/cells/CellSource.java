@@ -1,9 +1,11 @@
 package org.trixel.model.cells;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
@@ -47,6 +49,21 @@ public interface CellSource extends AutoCloseable {
 
     /** Row by row. Only for curvilinear grids and swaths. */
     CellPositions positions(int firstRow, int rowCount);
+
+    /**
+     * Gives another text whenever its file has changed, even after this source is closed. An ingest that opens a file
+     * once for each part so knows that all parts are of one edition.
+     */
+    default Supplier<String> presentEdition() {
+        return () -> "";
+    }
+
+    static TrixelException changed(String name) {
+        return new TrixelException(
+                ErrorCode.BAD_FILE,
+                "Cannot read %s: it was changed while it was read. Leave it alone, and try again.",
+                name);
+    }
 
     @Override
     void close();

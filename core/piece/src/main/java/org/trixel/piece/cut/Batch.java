@@ -19,7 +19,7 @@ import org.trixel.model.time.TimeRange;
  * @param unitExtents one for each of those
  * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
  * @param ownedTimes one for each period in which the batch owns cells, earliest first
- * @param cells the number that the pieces own, which leaves out halo copies and the second copy of long steps
+ * @param unitCells for each unit, the number that the pieces own, which leaves out halo copies and the second copy of long steps
  */
 public record Batch(
         int number,
@@ -28,7 +28,7 @@ public record Batch(
         List<UnitExtent> unitExtents,
         TimeRange times,
         List<OwnedTimes> ownedTimes,
-        long cells,
+        List<Long> unitCells,
         Runnable release)
         implements AutoCloseable {
     /** No piece reaches this. */
@@ -59,5 +59,13 @@ public record Batch(
     @Override
     public void close() {
         release.run();
+    }
+
+    public long cells() {
+        return unitCells.stream().mapToLong(Long::longValue).sum();
+    }
+
+    public boolean hasUnequalUnits() {
+        return unitCells.stream().distinct().count() > 1;
     }
 }

@@ -1,6 +1,7 @@
 package org.trixel.piece.cut;
 
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ final class PeriodPieces {
 
     private @Nullable TimeRange ownedTimes;
     private @Nullable PatchSteps lastOwned;
-    private long cells;
+    private final IdentityHashMap<PatchSteps, Long> ownedCells = new IdentityHashMap<>();
 
     /** @param isTimeless whether the dataset is */
     PeriodPieces(TimeRange period, boolean isTimeless) {
@@ -59,7 +60,7 @@ final class PeriodPieces {
     }
 
     private void noteOwned(StagedPatches patches) {
-        cells += (long) patches.group().cells() * patches.steps().entries().size();
+        ownedCells.merge(patches.steps(), (long) patches.group().cells(), Long::sum);
         if (!patches.steps().isGranule() && patches.steps().equals(lastOwned)) {
             return;
         }
@@ -82,7 +83,10 @@ final class PeriodPieces {
         SortedMap<Tile, PlannedPiece> pieces = new TreeMap<>();
         SortedMap<Integer, TimeRange> unitTimes = new TreeMap<>();
         Map<Integer, SortedSet<Trixel>> granuleTrixels = new HashMap<>();
+        Map<Integer, Long> unitCells = new HashMap<>();
         for (PeriodPieces ofPeriod : periods) {
+            ofPeriod.ownedCells.forEach((steps, cells) ->
+                    steps.entries().forEach(entry -> unitCells.merge(entry.index(), cells, Long::sum)));
             ofPeriod.pieces.forEach((trixel, piece) -> {
                 pieces.put(new Tile(trixel, ofPeriod.period), piece);
                 piece.stepLists().stream()
@@ -106,7 +110,9 @@ final class PeriodPieces {
                         ? TimeRange.ALWAYS
                         : unitTimes.values().stream().reduce(TimeRange::span).orElseThrow(),
                 periods.stream().flatMap(ofPeriod -> ofPeriod.owned().stream()).toList(),
-                periods.stream().mapToLong(ofPeriod -> ofPeriod.cells).sum(),
+                unitTimes.keySet().stream()
+                        .map(unit -> unitCells.getOrDefault(unit, 0L))
+                        .toList(),
                 release);
     }
 

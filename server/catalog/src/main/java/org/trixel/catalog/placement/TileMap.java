@@ -266,7 +266,9 @@ public final class TileMap {
                         || holdersOfSlot(slot).contains(node)
                                 != other.holdersOfSlot(slot).contains(node));
         List<Tile> tiles = Stream.concat(splits.notIn(other.splits), other.splits.notIn(splits))
-                .filter(split -> keepsSlot(node, slotOf(split.tile()))
+                // Any node may keep a timeless tile, or its leaves: see isOnEveryNodeAt.
+                .filter(split -> split.tile().isTimeless()
+                        || keepsSlot(node, slotOf(split.tile()))
                         || split.slots().stream().anyMatch(slot -> keepsSlot(node, slot)))
                 .map(split -> tiling().baseOf(split.tile()))
                 .distinct()

@@ -53,6 +53,7 @@ import org.trixel.protocol.v1.JobRecord;
 public final class CatalogReplica implements AutoCloseable {
     private final KeyValueStore store;
     private final StateView view;
+    private final TaggedBatchScan taggedBatches = new TaggedBatchScan();
     private final CatalogStateMachine catalogStateMachine;
     private final RecentEntries recent;
     private final HistoryChain history;
@@ -119,7 +120,7 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     public CompactionRegistry compactions(CommandLog log) {
-        return new CompactionRegistry(store, view, log);
+        return new CompactionRegistry(store, view, log, taggedBatches);
     }
 
     public AccessRegistry access(CommandLog log) {

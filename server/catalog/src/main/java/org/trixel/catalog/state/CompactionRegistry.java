@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.catalog.state.queries.IngestPages;
@@ -47,8 +48,10 @@ public final class CompactionRegistry {
     private final KeyValueStore store;
     private final StateView view;
     private final CommandLog log;
+    private final TaggedBatchScan setAside;
 
-    CompactionRegistry(KeyValueStore store, StateView view, CommandLog log) {
+    CompactionRegistry(KeyValueStore store, StateView view, CommandLog log, TaggedBatchScan setAside) {
+        this.setAside = setAside;
         this.store = store;
         this.view = view;
         this.log = log;
@@ -76,7 +79,7 @@ public final class CompactionRegistry {
         Set<DatasetId> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
         List<StoredBatch> batches = new ArrayList<>();
         NavigableSet<Long> tagged = TagTable.keptVersions(store);
-        DeadSpaceIndex.visit(store, view.horizon(), record -> {
+        Predicate<BatchRecord> gather = record -> {
             if (current.contains(DatasetId.parse(record.getDataset()))
                     && DeadSpaceIndex.isWorthRewriting(
                             record, unitsNeeded(record, view.horizon(), tagged).size())) {
@@ -84,7 +87,11 @@ public final class CompactionRegistry {
             }
             return batches.size() < limit
                     && batches.stream().mapToLong(StoredBatch::heapBytes).sum() < IngestPages.MAX_PAGE_BYTES;
-        });
+        };
+        DeadSpaceIndex.visit(store, view.horizon(), gather);
+        if (batches.isEmpty()) {
+            setAside.visitNext(store, gather);
+        }
         return batches;
     }
 

@@ -97,7 +97,7 @@ public interface StoredBatch {
      * A batch's part of one step, or else of one granule.
      *
      * @param times holds its cells' times, and a step's bounds
-     * @param cells an equal share of the batch that it was ingested in
+     * @param cells before format 8, an equal share of the batch that it was ingested in
      * @param version that of that ingest
      */
     record Unit(OptionalLong step, String granule, TimeRange times, long cells, long version) {

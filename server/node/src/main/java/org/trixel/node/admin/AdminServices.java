@@ -103,6 +103,7 @@ public final class AdminServices {
                 .setLacksCatalog(!catalog.knowsLeader())
                 .setSite(network.self().site())
                 .setVersion(catalog.view().version())
+                .setFormat(catalog.view().format())
                 .setIndex(catalog.view().index())
                 .setLagNanos(network.lag().toNanos())
                 .setTimeoutStretch((float) network.health().factor())
@@ -140,7 +141,7 @@ public final class AdminServices {
                 ? Optional.empty()
                 : new IngestNodes(network, catalog.view()).homeOf(request.getDataset());
         return data.datasets()
-                .describe(caller, request)
+                .describe(caller, request, () -> new LossSurvey(network, catalog).lostBatches())
                 .setIngestNode(home.map(node ->
                                 HostAndPort.fromParts(node.host(), node.port()).toString())
                         .orElse(""))

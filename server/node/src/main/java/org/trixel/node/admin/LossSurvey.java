@@ -29,6 +29,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.Calendar;
+import org.trixel.node.data.LostBatches;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
@@ -132,6 +133,16 @@ record LossSurvey(PeerNetwork network, Catalog catalog) {
                 .map(PieceKey::batch)
                 .filter(named::contains)
                 .collect(Collectors.toCollection(HashMultiset::create));
+    }
+
+    /** For one request, since it rests on the proofs of this moment. */
+    LostBatches lostBatches() {
+        BitSet doubtful = slotsInDoubt(Duration.ZERO);
+        return batches -> doubtful.isEmpty()
+                ? Set.of()
+                : Lists.partition(batches, BATCHES_AT_ONCE).stream()
+                        .flatMap(some -> gone(some, doubtful).stream())
+                        .collect(Collectors.toSet());
     }
 
     private static RecoverFromReply.Loss lossOf(Dataset dataset, StoredBatch batch, int pieces) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.UUID;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.RetentionRegistry;
+import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.Witnesses;
@@ -35,6 +36,9 @@ record RetentionService(Catalog catalog, Witnesses witnesses) {
 
     private Committed drop(DropRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (!request.getPurge()) {
+            catalog.requireFormat(DropTable.FIRST_FORMAT_THAT_RESTORES, "A drop without --purge", timeout);
+        }
         long version = witnesses.confirm(
                 timeout,
                 () -> catalog.retention()

@@ -88,8 +88,8 @@ final class DatasetCoverage {
         }
     }
 
-    UnitOriginsProto origins(long from, Dataset dataset, long snapshot) {
-        return inTurn(() -> UnitOrigins.pageFrom(from, catalog.view(), dataset, snapshot));
+    UnitOriginsProto origins(long from, Dataset dataset, long snapshot, LostBatches losses) {
+        return inTurn(() -> UnitOrigins.pageFrom(from, catalog.view(), dataset, snapshot, losses));
     }
 
     /** For a walk over many batches. */

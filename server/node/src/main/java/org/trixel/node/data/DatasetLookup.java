@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
@@ -97,7 +98,7 @@ public final class DatasetLookup {
      * Describes one dataset, or a page of all of them. The answer reflects everything that was acknowledged before this
      * call, unless the request allows a stale one.
      */
-    public DatasetList.Builder describe(Principal caller, DescribeRequest request) {
+    public DatasetList.Builder describe(Principal caller, DescribeRequest request, Supplier<LostBatches> losses) {
         String nameOrEmpty = request.getDataset();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         if (!request.getMayBeStale() || !catalog.isReady()) {
@@ -112,7 +113,8 @@ public final class DatasetLookup {
         if (!nameOrEmpty.isEmpty()) {
             Dataset dataset = require(nameOrEmpty, timeout);
             permissions.afterCatchingUpIfRefused(() -> permissions.checkRead(caller, dataset.id()));
-            return page.addDatasets(describe(caller, dataset, snapshot, request));
+            checkExisted(dataset, snapshot, request);
+            return page.addDatasets(describe(caller, dataset, snapshot, request, losses));
         }
         List<Dataset> all = catalog.view().datasets();
         all.stream()
@@ -122,12 +124,14 @@ public final class DatasetLookup {
                         permissions.rightsTo(caller, dataset.id()).getOwner()));
         long bytes = 0;
         for (Dataset dataset : all) {
-            if (!page.containsUnreadable(dataset.name()) && dataset.name().compareTo(request.getAfter()) > 0) {
+            if (!page.containsUnreadable(dataset.name())
+                    && dataset.name().compareTo(request.getAfter()) > 0
+                    && existed(dataset, snapshot, request)) {
                 bytes += DatasetCheck.heapBytes(dataset);
                 if (page.getDatasetsCount() >= (bytes > MAX_PAGE_BYTES ? 1 : MAX_PAGE_DATASETS)) {
                     return page.setHasMore(true);
                 }
-                page.addDatasets(describe(caller, dataset, snapshot, request));
+                page.addDatasets(describe(caller, dataset, snapshot, request, losses));
             }
         }
         return page;
@@ -136,15 +140,38 @@ public final class DatasetLookup {
     /** Refuses a snapshot that a job would be refused. */
     private long readable(String name, Duration timeout) {
         long snapshot = catalog.resolveSnapshot(name, timeout);
-        catalog.retention()
-                .check(JobRecord.newBuilder()
-                        .setId(JobId.random().text())
-                        .setSnapshot(snapshot)
-                        .build());
+        catalog.retention().check(jobAt(snapshot).build());
         return snapshot;
     }
 
-    private DatasetDescription describe(Principal caller, Dataset dataset, long snapshot, DescribeRequest request) {
+    /** As for a job, the name must have stood for this very dataset at a snapshot that was asked for. */
+    private void checkExisted(Dataset dataset, long snapshot, DescribeRequest request) {
+        if (!request.getSnapshot().isEmpty()) {
+            catalog.retention()
+                    .check(jobAt(snapshot).addDatasets(dataset.id().toString()).build());
+        }
+    }
+
+    private boolean existed(Dataset dataset, long snapshot, DescribeRequest request) {
+        try {
+            checkExisted(dataset, snapshot, request);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.EXPIRED_SNAPSHOT && e.code() != ErrorCode.UNKNOWN_DATASET) {
+                throw e;
+            }
+            // The snapshot itself may just have expired.
+            catalog.retention().check(jobAt(snapshot).build());
+            return false;
+        }
+    }
+
+    private static JobRecord.Builder jobAt(long snapshot) {
+        return JobRecord.newBuilder().setId(JobId.random().text()).setSnapshot(snapshot);
+    }
+
+    private DatasetDescription describe(
+            Principal caller, Dataset dataset, long snapshot, DescribeRequest request, Supplier<LostBatches> losses) {
         TrixelException.throwIfInterrupted();
         CatalogView.Summary summary = catalog.view().summary(dataset.name());
         DatasetDescription.Builder description = DatasetDescription.newBuilder()
@@ -155,7 +182,7 @@ public final class DatasetLookup {
                 .setBytes(summary.bytes());
         summary.times().ifPresent(times -> description.setTimes(ModelWire.encode(times)));
         if (request.hasOriginsFrom() && !request.getDataset().isEmpty()) {
-            description.setOrigins(coverage.origins(request.getOriginsFrom(), dataset, snapshot));
+            description.setOrigins(coverage.origins(request.getOriginsFrom(), dataset, snapshot, losses.get()));
         } else if (!request.getMayBeStale() && request.getNamedVersion() == 0) {
             coverage.addTo(description, dataset, snapshot, request);
         }

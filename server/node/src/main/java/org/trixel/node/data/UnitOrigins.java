@@ -1,6 +1,7 @@
 package org.trixel.node.data;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -8,11 +9,12 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.BatchId;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.UnitOriginsProto;
 
 /**
- * Lists which version wrote each of a dataset's units, a page at a time, from the catalog alone. A client that knows what
+ * Lists which version wrote each of a dataset's units, a page at a time, and which have lost cells. A client that knows what
  * it ingested as each version can then tell what is still stored.
  */
 final class UnitOrigins {
@@ -21,15 +23,22 @@ final class UnitOrigins {
 
     private UnitOrigins() {}
 
-    static UnitOriginsProto pageFrom(long from, CatalogView catalog, Dataset dataset, long snapshot) {
+    static UnitOriginsProto pageFrom(
+            long from, CatalogView catalog, Dataset dataset, long snapshot, LostBatches losses) {
         Map<Long, UnitOriginsProto.Origin.Builder> byVersion = new TreeMap<>();
+        UnitOriginsProto.Builder origins = UnitOriginsProto.newBuilder();
         long start = Math.clamp(from, TimeRange.ALWAYS.start(), TimeRange.ALWAYS.end());
         for (long units = 0; start < TimeRange.ALWAYS.end() && units < PAGE_UNITS; ) {
             TimeRange rest = new TimeRange(start, TimeRange.ALWAYS.end());
             TimeRange page = dataset.schema().isTimeless() ? rest : catalog.firstPage(dataset.id(), rest);
             // A unit may be spread over several batches.
             Set<Long> listed = new HashSet<>();
-            for (StoredBatch batch : catalog.batches(dataset.id(), page, snapshot)) {
+            List<StoredBatch> batches = catalog.batches(dataset.id(), page, snapshot);
+            Set<BatchId> lost = losses.among(batches);
+            batches.stream()
+                    .filter(batch -> lost.contains(batch.id()))
+                    .forEach(batch -> batch.unitsAt(snapshot).forEach(unit -> origins.addLost(unit.key())));
+            for (StoredBatch batch : batches) {
                 TrixelException.throwIfInterrupted();
                 for (StoredBatch.Unit unit : batch.unitsAt(snapshot)) {
                     if (listed.add(unit.key())) {
@@ -45,7 +54,6 @@ final class UnitOrigins {
             units += listed.size();
             start = page.end();
         }
-        UnitOriginsProto.Builder origins = UnitOriginsProto.newBuilder();
         byVersion.values().forEach(origins::addOrigins);
         return (start < TimeRange.ALWAYS.end() ? origins.setNext(start) : origins).build();
     }

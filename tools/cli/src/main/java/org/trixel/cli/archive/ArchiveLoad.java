@@ -3,13 +3,10 @@ package org.trixel.cli.archive;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.ImmutableLongArray;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +24,6 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.TaskGroup;
 
 /**
  * Loads many files into a dataset. It first reads all their headers, so that no cell is sent in vain for a fault that a
@@ -56,7 +52,6 @@ public final class ArchiveLoad {
     }
 
     private final TrixelClient client;
-    private final Repeats repeats;
     private final DatasetLayout layout;
     private final Dataset dataset;
     private final ArchiveReader reader;
@@ -64,7 +59,8 @@ public final class ArchiveLoad {
     private final Consumer<String> progress;
     private final ArchiveSurvey survey;
     private final TimeLeft timeLeft = new TimeLeft(Ticker.systemTicker());
-    private ArchiveReport report;
+    private IngestReport total;
+    private int filesInAll;
     private long workInAll;
     private long workDone;
 
@@ -76,7 +72,6 @@ public final class ArchiveLoad {
             Namesakes namesakes,
             Repeats repeats,
             Consumer<String> progress) {
-        this.repeats = repeats;
         this.client = client;
         this.reader = reader;
         this.namesakes = namesakes;
@@ -84,18 +79,19 @@ public final class ArchiveLoad {
         layout = client.layout(name);
         dataset = layout.dataset();
         reader.checkSeries(dataset);
-        survey = new ArchiveSurvey(reader, dataset);
-        report = ArchiveReport.of(new IngestReport(layout.version(), 0, 0, 0), 0, 0);
+        survey = new ArchiveSurvey(reader, dataset, repeats, namesakes);
+        total = new IngestReport(layout.version(), 0, 0, 0);
     }
 
     /** As one version, or not at all. */
     public ArchiveReport atOnce(List<Listed> files) {
-        survey(files, Optional.empty());
-        if (!survey.refused.isEmpty()) {
-            throw refusalOfAll(files.size());
+        ArchiveSurvey.Verdicts verdicts = survey(files, Optional.empty());
+        if (!verdicts.refused().isEmpty()) {
+            throw refusalOfAll(verdicts.refused().values(), files.size());
         }
-        ingest(survey.toIngest);
-        return report.with(survey);
+        expect(verdicts.toIngest());
+        ingest(verdicts.toIngest());
+        return report(verdicts);
     }
 
     /**
@@ -104,29 +100,48 @@ public final class ArchiveLoad {
      * @param interval about how long each group should take, which is the work that an interruption loses
      */
     public ArchiveReport incrementally(List<Listed> files, IngestedFiles record, Duration interval) {
-        survey(files, Optional.of(record.stillStored(client.unitOrigins(dataset.name()))));
-        CommitGroups groups = new CommitGroups(survey.toIngest, layout.bucketMillis());
-        long work = Math.min(FIRST_GROUP_WORK, FIRST_GROUP_WORK / 10_000 * interval.toMillis());
+        ArchiveSurvey.Verdicts verdicts =
+                survey(files, Optional.of(record.holdings(client.unitOrigins(dataset.name()))));
         try {
-            while (groups.hasNext()) {
-                List<InspectedFile> group = groups.next(work);
-                Stopwatch taken = Stopwatch.createStarted();
-                ingestWhatFits(group, record);
-                double growth = (double) interval.toNanos()
-                        / Math.max(1, taken.elapsed().toNanos());
-                work = (long) ((double) workOf(group) * Math.min(MAX_GROWTH, growth));
+            for (; !verdicts.toIngest().isEmpty(); verdicts = survey.verdicts()) {
+                ingestInGroups(verdicts.toIngest(), record, interval);
             }
         } catch (TrixelException e) {
+            int stored = survey.sent().size() + verdicts.skipped().size();
             throw new TrixelException(
                             e.code(),
                             "%s\nOf %s, %s stored so far. Run the same command again to go on.",
                             e.getMessage(),
                             HumanFormat.count(files.size(), "file"),
-                            HumanFormat.count(report.files() + survey.stored.size())
-                                    + (report.files() + survey.stored.size() == 1 ? " is" : " are"))
+                            HumanFormat.count(stored) + (stored == 1 ? " is" : " are"))
                     .causedBy(e);
         }
-        return report.with(survey);
+        return report(verdicts);
+    }
+
+    private void ingestInGroups(List<InspectedFile> files, IngestedFiles record, Duration interval) {
+        expect(files);
+        CommitGroups groups = new CommitGroups(files, layout.bucketMillis());
+        long work = Math.min(FIRST_GROUP_WORK, FIRST_GROUP_WORK / 10_000 * interval.toMillis());
+        while (groups.hasNext()) {
+            List<InspectedFile> group = groups.next(work);
+            Stopwatch taken = Stopwatch.createStarted();
+            ingestWhatFits(group, record);
+            double growth =
+                    (double) interval.toNanos() / Math.max(1, taken.elapsed().toNanos());
+            work = (long) ((double) workOf(group) * Math.min(MAX_GROWTH, growth));
+        }
+    }
+
+    private void expect(List<InspectedFile> files) {
+        filesInAll += files.size();
+        workInAll += workOf(files);
+    }
+
+    private ArchiveReport report(ArchiveSurvey.Verdicts verdicts) {
+        long outOfRange = survey.sent().stream().mapToLong(reader::outOfRange).sum();
+        return ArchiveReport.of(total, outOfRange, survey.sent().size(), verdicts.strays())
+                .with(verdicts);
     }
 
     /** Whether other files might fare better. */
@@ -137,22 +152,19 @@ public final class ArchiveLoad {
         };
     }
 
-    private void survey(List<Listed> files, Optional<Map<String, ImmutableLongArray>> stillStored) {
+    private ArchiveSurvey.Verdicts survey(List<Listed> files, Optional<Map<String, IngestedFiles.Holding>> recorded) {
         var pace = new TimeLeft(Ticker.systemTicker());
         String activity = "Checking " + HumanFormat.count(files.size(), "file") + ": ";
-        survey.run(files, stillStored, done -> progress.accept(activity + pace.at((double) done / files.size())));
-        if (repeats == Repeats.KEEP_LAST) {
-            survey.keepLastOfRepeatedUnits(files);
-        }
-        survey.refuseRepeatedUnits();
-        if (survey.strays.size() == files.size()) {
+        survey.run(files, recorded, done -> progress.accept(activity + pace.at((double) done / files.size())));
+        ArchiveSurvey.Verdicts verdicts = survey.verdicts();
+        if (verdicts.strays().size() == files.size()) {
             throw new TrixelException(
                     ErrorCode.BAD_FILE,
                     "No file is NetCDF, HDF5, Zarr or GRIB2. The first of %s is %s.",
                     HumanFormat.count(files.size()),
                     files.getFirst().path());
         }
-        workInAll = workOf(survey.toIngest);
+        return verdicts;
     }
 
     /**
@@ -171,7 +183,8 @@ public final class ArchiveLoad {
                 }
                 List<InspectedFile> sound = isVerified || files.size() == 1 ? files : withoutDamaged(files);
                 if (files.size() == 1) {
-                    refuse(files.getFirst(), e);
+                    survey.noteRefused(files.getFirst().path(), e);
+                    workInAll -= workOf(files);
                 } else if (sound.size() == files.size()) {
                     Lists.partition(files, Math.ceilDiv(files.size(), 2))
                             .reversed()
@@ -187,47 +200,29 @@ public final class ArchiveLoad {
 
     private List<InspectedFile> withoutDamaged(List<InspectedFile> files) {
         progress.accept("Looking for damage in " + HumanFormat.count(files.size(), "file"));
-        List<InspectedFile> sound = new ArrayList<>();
-        Iterator<InspectedFile> each = files.iterator();
-        TaskGroup.inOrder(files, READERS, this::damageOf, damage -> {
-            InspectedFile file = each.next();
-            damage.ifPresentOrElse(reason -> refuse(file, reason), () -> sound.add(file));
-        });
+        List<InspectedFile> sound = survey.withoutDamaged(files);
+        workInAll -= workOf(files) - workOf(sound);
         return sound;
-    }
-
-    private Optional<TrixelException> damageOf(InspectedFile file) {
-        try {
-            reader.verify(file, dataset);
-            return Optional.empty();
-        } catch (TrixelException e) {
-            if (!isAboutFiles(e)) {
-                throw e;
-            }
-            return Optional.of(e);
-        }
-    }
-
-    private void refuse(InspectedFile file, TrixelException reason) {
-        survey.refused.put(file.path(), reason);
-        workInAll -= file.work();
     }
 
     private void ingest(List<InspectedFile> files) {
         long work = workOf(files);
-        String activity =
-                "Ingesting %s into %s: ".formatted(HumanFormat.count(survey.toIngest.size(), "file"), dataset.name());
-        String saved = report.files() == 0 ? "" : "; " + HumanFormat.count(report.files()) + " saved";
+        String activity = "Ingesting %s into %s: ".formatted(HumanFormat.count(filesInAll, "file"), dataset.name());
+        String saved = survey.sent().isEmpty()
+                ? ""
+                : "; " + HumanFormat.count(survey.sent().size()) + " saved";
         IngestReport ingested = client.ingest(
                 dataset.name(),
                 files.stream().map(this::opener).toList(),
                 namesakes,
                 fraction -> progress.accept(activity + timeLeft.at((workDone + fraction * work) / workInAll) + saved));
         workDone += work;
-        report = report.plus(ArchiveReport.of(
-                ingested,
-                files.stream().mapToLong(file -> reader.outOfRange(file.path())).sum(),
-                files.size()));
+        files.forEach(survey::noteSent);
+        total = new IngestReport(
+                ingested.version(),
+                total.cells() + ingested.cells(),
+                total.dropped() + ingested.dropped(),
+                total.replaced() + ingested.replaced());
     }
 
     /** The headers were read by one dataset's reading, and must not go into another of its name. */
@@ -242,7 +237,7 @@ public final class ArchiveLoad {
     }
 
     private void remember(List<InspectedFile> files, IngestedFiles record) {
-        client.snapshotId(dataset.name(), report.version())
+        client.snapshotId(dataset.name(), total.version())
                 .ifPresent(id -> record.append(files.stream()
                         .flatMap(file -> file
                                 .fingerprint()
@@ -251,8 +246,7 @@ public final class ArchiveLoad {
                         .toList()));
     }
 
-    private TrixelException refusalOfAll(int files) {
-        Collection<TrixelException> reasons = survey.refused.values();
+    private static TrixelException refusalOfAll(Collection<TrixelException> reasons, int files) {
         TrixelException first = reasons.iterator().next();
         return new TrixelException(
                 first.code(),

@@ -2,17 +2,21 @@ package org.trixel.cli.archive;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.formats.read.reading.Reading;
+import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
 import org.trixel.piece.cut.SchemaCheck;
 
 /** Opens the files of one ingest, and counts the values that their valid ranges made missing. Thread-safe. */
@@ -69,8 +73,9 @@ public final class ArchiveReader {
         }
     }
 
-    /** Reads every cell, and so refuses a file that is damaged anywhere. */
-    void verify(InspectedFile file, Dataset dataset) {
+    /** Reads every cell, and so refuses a file that is damaged anywhere. Returns the span of a granule's times. */
+    Optional<TimeRange> verify(InspectedFile file, Dataset dataset) {
+        LongSummaryStatistics times = new LongSummaryStatistics();
         try (CellSource source = file.lazily(() -> open(file.path(), dataset))) {
             int band = Math.max(1, BAND_CELLS / file.columns());
             for (int unit = 0; unit < file.units().size(); unit++) {
@@ -81,10 +86,16 @@ public final class ArchiveReader {
                         source.recycle(source.read(unit, layer, row, rows));
                     }
                     if (file.schema().geometry() instanceof Geometry.Swath) {
-                        var _ = source.positions(row, rows);
+                        CellPositions cells = source.positions(row, rows);
+                        IntStream.range(0, cells.times().length)
+                                .filter(cell -> cells.latitudes()[cell] != CellPositions.DROPPED)
+                                .forEach(cell -> times.accept(cells.times()[cell]));
                     }
                 }
             }
         }
+        return times.getCount() == 0
+                ? Optional.empty()
+                : Optional.of(new TimeRange(times.getMin(), times.getMax() + 1));
     }
 }

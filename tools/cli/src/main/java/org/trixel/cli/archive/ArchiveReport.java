@@ -1,6 +1,7 @@
 package org.trixel.cli.archive;
 
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import org.trixel.client.IngestReport;
 import org.trixel.model.error.ErrorCode;
@@ -12,6 +13,7 @@ import org.trixel.model.error.ErrorCode;
  * @param outOfRange how many values were made missing for lying outside their valid range
  * @param files how many it stored
  * @param skipped how many were stored already
+ * @param superseded the files all of whose units were taken from later ones
  * @param strays the files in its folders that hold no data, which it passed over
  */
 public record ArchiveReport(
@@ -22,11 +24,12 @@ public record ArchiveReport(
         long outOfRange,
         long files,
         long skipped,
+        List<String> superseded,
         List<String> strays,
         List<Refusal> refused) {
     public record Refusal(String file, ErrorCode code, String message) {}
 
-    public static ArchiveReport of(IngestReport ingest, long outOfRange, int files) {
+    public static ArchiveReport of(IngestReport ingest, long outOfRange, int files, Collection<Path> strays) {
         return new ArchiveReport(
                 ingest.version(),
                 ingest.cells(),
@@ -36,23 +39,15 @@ public record ArchiveReport(
                 files,
                 0,
                 List.of(),
+                namesOf(strays),
                 List.of());
     }
 
-    ArchiveReport plus(ArchiveReport later) {
-        return new ArchiveReport(
-                later.version,
-                cells + later.cells,
-                dropped + later.dropped,
-                replaced + later.replaced,
-                outOfRange + later.outOfRange,
-                files + later.files,
-                skipped,
-                strays,
-                refused);
+    private static List<String> namesOf(Collection<Path> files) {
+        return files.stream().map(Path::toString).toList();
     }
 
-    ArchiveReport with(ArchiveSurvey survey) {
+    ArchiveReport with(ArchiveSurvey.Verdicts verdicts) {
         return new ArchiveReport(
                 version,
                 cells,
@@ -60,9 +55,10 @@ public record ArchiveReport(
                 replaced,
                 outOfRange,
                 files,
-                survey.stored.size(),
-                survey.strays.stream().map(Path::toString).toList(),
-                survey.refused.entrySet().stream()
+                verdicts.skipped().size(),
+                namesOf(verdicts.superseded()),
+                strays,
+                verdicts.refused().entrySet().stream()
                         .map(each -> new Refusal(
                                 each.getKey().toString(),
                                 each.getValue().code(),

@@ -1,175 +1,236 @@
 package org.trixel.cli.archive;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.ImmutableLongArray;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.cli.archive.FileListing.Listed;
-import org.trixel.formats.read.FileReaders;
-import org.trixel.model.cells.IngestUnit;
+import org.trixel.client.Namesakes;
+import org.trixel.formats.read.FileFingerprint;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.error.ErrorCode;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.TaskGroup;
 
 /**
- * Sorts an archive's files, several at a time and by their headers alone, into those to ingest, those that are stored
- * already, strays, and those that are refused.
+ * The one place that decides what becomes of each file of a load. It gathers facts: what the headers say, what the dataset
+ * holds of each file, and what has been sent or refused since. {@link #verdicts} derives all else from those.
  */
-public final class ArchiveSurvey {
-    /** A file with one of these endings was meant to hold data, whatever is in it. */
-    private static final Set<String> DATA_ENDINGS = Set.of(
-            "nc", "nc3", "nc4", "cdf", "netcdf", "h5", "hdf", "hdf5", "he5", "grb", "grb2", "grib", "grib1", "grib2",
-            "zarr", "h4", "hdf4", "he2", "he4", "tif", "tiff");
-
-    final List<InspectedFile> toIngest = new ArrayList<>();
-    final Map<Path, ImmutableLongArray> stored = new LinkedHashMap<>();
-    final List<Path> strays = new ArrayList<>();
-    final Map<Path, TrixelException> refused = new TreeMap<>();
+final class ArchiveSurvey {
+    /**
+     * Every file that has not been sent is in exactly one of these.
+     *
+     * @param skipped the dataset holds all that they give
+     * @param superseded later files give all their units
+     */
+    record Verdicts(
+            List<InspectedFile> toIngest,
+            List<Path> skipped,
+            List<Path> superseded,
+            Set<Path> strays,
+            Map<Path, TrixelException> refused) {}
 
     private final ArchiveReader reader;
     private final Dataset dataset;
+    private final ArchiveLoad.Repeats repeats;
+    private final Namesakes namesakes;
 
-    private sealed interface Finding {}
+    private List<Path> order = List.of();
+    private Set<Path> strays = Set.of();
+    private final Map<Path, String> fingerprints = new ConcurrentHashMap<>();
+    private final Map<Path, IngestedFiles.Holding> holdings = new ConcurrentHashMap<>();
+    private final Map<Path, InspectedFile> headers = new ConcurrentHashMap<>();
+    private final Map<Path, Optional<TimeRange>> granuleTimes = new ConcurrentHashMap<>();
+    private final Map<Path, TrixelException> faults = new ConcurrentHashMap<>();
+    private final SetMultimap<Path, Long> sent = HashMultimap.create();
 
-    private record Fits(InspectedFile file) implements Finding {}
-
-    private record Stored(Path path, ImmutableLongArray units) implements Finding {}
-
-    private record Refused(Listed file, TrixelException reason, boolean isOfKnownFormat) implements Finding {}
-
-    ArchiveSurvey(ArchiveReader reader, Dataset dataset) {
+    ArchiveSurvey(ArchiveReader reader, Dataset dataset, ArchiveLoad.Repeats repeats, Namesakes namesakes) {
         this.reader = reader;
         this.dataset = dataset;
+        this.repeats = repeats;
+        this.namesakes = namesakes;
     }
 
-    /** @param stillStored the units of each file that need not be read, by its fingerprint; absent if none is to be skipped */
-    void run(List<Listed> files, Optional<Map<String, ImmutableLongArray>> stillStored, IntConsumer progress) {
-        List<Refused> unread = new ArrayList<>();
-        TaskGroup.inOrder(files, ArchiveLoad.READERS, file -> examine(file, stillStored), finding -> {
-            switch (finding) {
-                case Fits(var file) -> toIngest.add(file);
-                case Stored(var path, var units) -> stored.put(path, units);
-                case Refused failure -> unread.add(failure);
+    /** @param recorded by a file's fingerprint; absent if none is to be skipped */
+    void run(List<Listed> files, Optional<Map<String, IngestedFiles.Holding>> recorded, IntConsumer progress) {
+        List<Path> paths = files.stream().map(Listed::path).toList();
+        order = repeats == ArchiveLoad.Repeats.KEEP_LAST
+                ? paths.reversed().stream().distinct().toList().reversed()
+                : paths;
+        examine(order, progress, path -> {
+            recorded.ifPresent(known -> FileFingerprint.of(path, reader.options())
+                    .ifPresent(fingerprint -> {
+                        fingerprints.put(path, fingerprint);
+                        Optional.ofNullable(known.get(fingerprint)).ifPresent(holding -> holdings.put(path, holding));
+                    }));
+            if (!isHeldWhole(path)) {
+                inspect(path);
             }
-            progress.accept(toIngest.size() + stored.size() + unread.size());
         });
-        setStraysAside(unread);
+        strays = Strays.among(files, path -> !faults.containsKey(path));
+        faults.keySet().removeAll(strays);
+        examineRivals();
     }
 
-    private Finding examine(Listed file, Optional<Map<String, ImmutableLongArray>> stillStored) {
-        Optional<String> fingerprint = stillStored.flatMap(_ -> FileFingerprint.of(file.path(), reader.options()));
-        Optional<ImmutableLongArray> units =
-                fingerprint.map(known -> stillStored.orElseThrow().get(known));
-        try {
-            return units.isPresent()
-                    ? new Stored(file.path(), units.get())
-                    : new Fits(reader.inspect(file.path(), fingerprint, dataset));
-        } catch (TrixelException e) {
-            if (!ArchiveLoad.isAboutFiles(e)) {
-                throw e;
+    /** A unit that is left to another file is never sent, so no node would see its damage or its times. */
+    private void examineRivals() {
+        Set<Long> seen = new HashSet<>();
+        Set<Long> shared = order.stream()
+                .flatMap(path -> keysOf(path).stream().boxed())
+                .filter(key -> !seen.add(key))
+                .collect(Collectors.toSet());
+        List<Path> rivals = order.stream()
+                .filter(path -> keysOf(path).stream().anyMatch(shared::contains))
+                .toList();
+        examine(rivals, _ -> {}, path -> {
+            InspectedFile file = inspect(path);
+            if (repeats == ArchiveLoad.Repeats.KEEP_LAST && (isSwath() || !holdings.containsKey(path))) {
+                granuleTimes.put(path, reader.verify(file.only(unit -> shared.contains(unit.key())), dataset));
             }
-            // Thousands of stack traces would outweigh the headers.
-            var reason = new TrixelException(e.code(), "%s", e.getMessage());
-            reason.setStackTrace(new StackTraceElement[0]);
-            return new Refused(file, reason, FileReaders.mayHoldData(file.path()));
-        }
+        });
     }
 
-    /** A failed download may be empty, or a web page. Its ending tells it from a note or a checksum. */
-    private void setStraysAside(List<Refused> unread) {
-        Set<String> endings = new HashSet<>(DATA_ENDINGS);
-        Stream.concat(toIngest.stream().map(InspectedFile::path), stored.keySet().stream())
-                .map(ArchiveSurvey::endingOf)
-                .forEach(endings::add);
-        for (Refused each : unread) {
-            Path path = each.file().path();
-            if (each.file().isNamed() || each.isOfKnownFormat() || endings.contains(endingOf(path))) {
-                refused.put(path, each.reason());
-            } else {
-                strays.add(path);
-            }
-        }
+    /** Reads the files through, and returns those that are sound. */
+    List<InspectedFile> withoutDamaged(List<InspectedFile> files) {
+        Map<Path, InspectedFile> byPath = Maps.uniqueIndex(files, InspectedFile::path);
+        examine(
+                List.copyOf(byPath.keySet()),
+                _ -> {},
+                path -> reader.verify(Objects.requireNonNull(byPath.get(path)), dataset));
+        return files.stream().filter(file -> !faults.containsKey(file.path())).toList();
     }
 
-    /** By its ending, or its first bytes. */
-    public static boolean isMeantAsData(Path file) {
-        return DATA_ENDINGS.contains(endingOf(file)) || FileReaders.mayHoldData(file);
-    }
-
-    /** Without digits, which number the files of a series, as in {@code gfs.f006}. */
-    private static String endingOf(Path path) {
-        String name = String.valueOf(path.getFileName());
-        String ending =
-                name.contains(".") ? name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT) : name;
-        return DATA_ENDINGS.contains(ending) ? ending : ending.replaceAll("\\d", "");
-    }
-
-    /**
-     * Refuses each file to ingest that shares a unit with another of the archive. Which is right cannot be known, and
-     * were each to replace the other, every run would change the dataset.
-     */
-    void refuseRepeatedUnits() {
-        Map<Long, Path> holders = new HashMap<>();
-        stored.forEach((path, units) -> units.forEach(unit -> holders.put(unit, path)));
-        for (InspectedFile file : toIngest) {
-            for (IngestUnit unit : file.units()) {
-                Path other = holders.putIfAbsent(unit.key(), file.path());
-                if (other != null) {
-                    refused.computeIfAbsent(file.path(), path -> repeats(path, other, unit));
-                    if (!stored.containsKey(other)) {
-                        refused.computeIfAbsent(other, path -> repeats(path, file.path(), unit));
+    private void examine(List<Path> paths, IntConsumer progress, Consumer<Path> look) {
+        AtomicInteger done = new AtomicInteger();
+        TaskGroup.inOrder(
+                paths,
+                ArchiveLoad.READERS,
+                path -> {
+                    try {
+                        look.accept(path);
+                    } catch (TrixelException e) {
+                        if (!ArchiveLoad.isAboutFiles(e)) {
+                            throw e;
+                        }
+                        noteRefused(path, e);
                     }
-                }
+                    return path;
+                },
+                _ -> progress.accept(done.incrementAndGet()));
+    }
+
+    private InspectedFile inspect(Path path) {
+        InspectedFile file = headers.get(path);
+        if (file == null) {
+            file = reader.inspect(path, Optional.ofNullable(fingerprints.get(path)), dataset);
+            headers.put(path, file);
+        }
+        return file;
+    }
+
+    void noteRefused(Path path, TrixelException cause) {
+        // Thousands of stack traces would outweigh the headers.
+        var reason = new TrixelException(cause.code(), "%s", cause.getMessage());
+        reason.setStackTrace(new StackTraceElement[0]);
+        faults.put(path, reason);
+    }
+
+    void noteSent(InspectedFile file) {
+        sent.putAll(file.path(), file.keys().asList());
+    }
+
+    Set<Path> sent() {
+        return sent.keySet();
+    }
+
+    /** A file that has been refused takes no unit from another, so a refusal may leave more to ingest. */
+    Verdicts verdicts() {
+        List<Path> sound = order.stream()
+                .filter(path -> !faults.containsKey(path) && !strays.contains(path))
+                .toList();
+        List<InspectedFile> inspected = sound.stream()
+                .flatMap(path -> Stream.ofNullable(headers.get(path)))
+                .toList();
+        SharedUnits shared = new SharedUnits(dataset.schema());
+        switch (repeats) {
+            case REFUSE -> shared.refuseRepeats(inspected);
+            case KEEP_LAST -> shared.keepLast(inspected, this::objection);
+        }
+        var verdicts =
+                new Verdicts(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), strays, new TreeMap<>(faults));
+        sound.stream().filter(path -> !headers.containsKey(path)).forEach(verdicts.skipped::add);
+        for (InspectedFile file : inspected) {
+            Path path = file.path();
+            TrixelException clash = shared.refused.get(path);
+            InspectedFile due = file.only(unit -> shared.gives(file, unit) && !sent.containsEntry(path, unit.key()));
+            if (repeats == ArchiveLoad.Repeats.REFUSE && isHeldWhole(path)) {
+                verdicts.skipped.add(path);
+            } else if (clash != null) {
+                verdicts.refused.put(path, clash);
+            } else if (!due.keys().stream().allMatch(heldOf(path)::contains)) {
+                verdicts.toIngest.add(due);
+            } else if (!sent.containsKey(path)) {
+                (due.units().isEmpty() ? verdicts.superseded : verdicts.skipped).add(path);
             }
         }
-        toIngest.removeIf(file -> refused.containsKey(file.path()));
+        return verdicts;
     }
 
-    /** Of the files that share a unit, the one that was listed last keeps it. One that keeps none needs no storing. */
-    void keepLastOfRepeatedUnits(List<Listed> files) {
-        Map<Path, ImmutableLongArray> units = new HashMap<>(stored);
-        toIngest.forEach(file -> units.put(file.path(), file.keys()));
-        Map<Long, Path> holders = new HashMap<>();
-        files.stream()
-                .map(Listed::path)
-                .filter(units::containsKey)
-                .forEach(path -> requireNonNull(units.get(path)).forEach(unit -> holders.put(unit, path)));
-        toIngest.replaceAll(file -> file.only(unit -> file.path().equals(holders.get(unit.key()))));
-        toIngest.stream().filter(file -> file.units().isEmpty()).forEach(file -> stored.put(file.path(), file.keys()));
-        toIngest.removeIf(file -> file.units().isEmpty());
-        stored.replaceAll(
-                (path, own) -> ImmutableLongArray.copyOf(own.stream().filter(unit -> path.equals(holders.get(unit)))));
-    }
-
-    private TrixelException repeats(Path file, Path other, IngestUnit unit) {
-        String what = switch (unit) {
-            case IngestUnit.Granule(String name) -> "the granule " + name;
-            case IngestUnit.Step step ->
-                dataset.schema().isTimeless()
-                        ? "the dataset's one step"
-                        : "the step " + dataset.schema().calendar().format(step.time());
-        };
-        if (file.equals(other)) {
-            return new TrixelException(ErrorCode.BAD_FILE, "%s gives %s twice. Leave one out.", file, what);
+    private Optional<String> objection(InspectedFile later, InspectedFile earlier) {
+        if (later.experiment().contradicts(earlier.experiment())) {
+            return Optional.of("they are of the experiments '%s' and '%s'. Give each a dataset of its own"
+                    .formatted(later.experiment().name(), earlier.experiment().name()));
         }
-        return new TrixelException(
-                ErrorCode.BAD_FILE,
-                "%s has %s, which %s has too, so it comes twice. Leave one of them out; or to take it from the file that comes last, give --keep-last.",
-                file,
-                what,
-                other);
+        if (namesakes == Namesakes.REPLACE) {
+            return Optional.empty();
+        }
+        if (timesOf(earlier)
+                .filter(times -> timesOf(later).filter(times::overlaps).isEmpty())
+                .isPresent()) {
+            return Optional.of("their times do not meet. To keep both, rename one, or ingest a link to it under another"
+                    + " name. To discard the earlier one, add --replace");
+        }
+        return Optional.empty();
+    }
+
+    private Optional<TimeRange> timesOf(InspectedFile file) {
+        return granuleTimes.getOrDefault(file.path(), Optional.empty());
+    }
+
+    private boolean isSwath() {
+        return dataset.schema().geometry() instanceof Geometry.Swath;
+    }
+
+    private ImmutableLongArray keysOf(Path path) {
+        return Optional.ofNullable(headers.get(path))
+                .map(InspectedFile::keys)
+                .or(() -> Optional.ofNullable(holdings.get(path)).map(IngestedFiles.Holding::inFile))
+                .orElse(ImmutableLongArray.of());
+    }
+
+    private Set<Long> heldOf(Path path) {
+        return Optional.ofNullable(holdings.get(path))
+                .map(IngestedFiles.Holding::held)
+                .orElse(Set.of());
+    }
+
+    private boolean isHeldWhole(Path path) {
+        return holdings.containsKey(path) && keysOf(path).stream().allMatch(heldOf(path)::contains);
     }
 }

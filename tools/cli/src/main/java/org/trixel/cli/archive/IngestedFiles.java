@@ -10,17 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * A local, append-only record of which version each file was stored as. It proves nothing by itself: a file counts as
- * stored only while the catalog says that this very version wrote all of its units. So a record that is lost, torn, stale
+ * A local, append-only record of which version each file was stored as. It proves nothing by itself: a unit counts as
+ * stored only while the catalog says that this very version wrote it. So a record that is lost, torn, stale
  * or from another federation costs a second ingest, and never a wrong skip.
  *
  * <p>Each line has a {@link FileFingerprint}, the version's full name, the keys of the file's units, a slash, those of
@@ -29,7 +31,17 @@ import org.trixel.model.error.TrixelException;
 public final class IngestedFiles {
     private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
 
-    record Entry(String fingerprint, String snapshotId, ImmutableLongArray units, ImmutableLongArray leftToOthers) {}
+    record Entry(String fingerprint, String snapshotId, ImmutableLongArray units, ImmutableLongArray leftToOthers) {
+        ImmutableLongArray inFile() {
+            return ImmutableLongArray.builder()
+                    .addAll(units)
+                    .addAll(leftToOthers)
+                    .build();
+        }
+    }
+
+    /** @param held those of a file's units that the dataset still has from that file */
+    record Holding(ImmutableLongArray inFile, Set<Long> held) {}
 
     private final Path file;
 
@@ -49,18 +61,20 @@ public final class IngestedFiles {
     }
 
     /**
-     * The units of each file that is still stored, by its fingerprint.
+     * What the dataset has of each file, by its fingerprint.
      *
      * @param origins the full name of the version that wrote each of the dataset's units
      */
-    Map<String, ImmutableLongArray> stillStored(Map<Long, String> origins) {
-        Map<String, ImmutableLongArray> stored = new HashMap<>();
+    Map<String, Holding> holdings(Map<Long, String> origins) {
+        Map<String, Holding> stored = new HashMap<>();
         try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
             lines.flatMap(line -> parse(line).stream())
-                    .filter(entry -> entry.units().stream()
-                            .allMatch(unit -> entry.snapshotId().equals(origins.get(unit))))
-                    .filter(entry -> entry.leftToOthers().stream().allMatch(origins::containsKey))
-                    .forEach(entry -> stored.put(entry.fingerprint(), entry.units()));
+                    .forEach(entry -> entry.units().stream()
+                            .filter(unit -> entry.snapshotId().equals(origins.get(unit)))
+                            .forEach(unit -> stored.computeIfAbsent(
+                                            entry.fingerprint(), _ -> new Holding(entry.inFile(), new HashSet<>()))
+                                    .held()
+                                    .add(unit)));
         } catch (IOException e) {
             throw unusable(e);
         }

@@ -12,14 +12,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.formats.read.FileFingerprint;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
-import org.trixel.model.error.ErrorCode;
-import org.trixel.model.error.TrixelException;
 
 /**
  * A file whose header has been read and fits its dataset. It keeps only that header, so that thousands fit in memory, and
@@ -108,10 +107,7 @@ record InspectedFile(
                 CellSource source = opener.get();
                 if (!of(path, fingerprint, source).equals(only(_ -> true))) {
                     source.close();
-                    throw new TrixelException(
-                            ErrorCode.BAD_FILE,
-                            "Cannot read %s: it was changed while it was read. Leave it alone, and try again.",
-                            path);
+                    throw CellSource.changed(name());
                 }
                 Set<IngestUnit> kept = Set.copyOf(units);
                 indices = IntStream.range(0, inFile.size())
@@ -170,6 +166,11 @@ record InspectedFile(
         @Override
         public CellPositions positions(int firstRow, int rowCount) {
             return opened().positions(firstRow, rowCount);
+        }
+
+        @Override
+        public Supplier<String> presentEdition() {
+            return () -> FileFingerprint.of(path);
         }
 
         @Override

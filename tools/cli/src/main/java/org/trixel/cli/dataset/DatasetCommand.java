@@ -66,7 +66,7 @@ public final class DatasetCommand {
 
         @Override
         public void run() {
-            List<Path> files = mosaic ? Mosaic.filesOf(List.of(like)) : List.of(like);
+            List<Path> files = mosaic ? Mosaic.Tiles.of(List.of(like)).files() : List.of(like);
             FileReaders.SampleFile sample = FileReaders.sample(files.getFirst(), reader.toReading());
             Schema schema = mosaic
                     ? Mosaic.schemaOf(

@@ -45,7 +45,14 @@ public final class ExportCommand extends NamedDatasetCommand {
     @Mixin
     SnapshotOption snapshot;
 
-    record Exported(List<String> files, long cells, long snapshot, String snapshotId) {}
+    record Exported(List<String> files, long cells, long snapshot, String snapshotId, List<String> leftFromEarlier) {
+        String warning() {
+            return leftFromEarlier.isEmpty()
+                    ? ""
+                    : "\nThese files are of an earlier export, and may have cells that this snapshot lacks. Remove them unless you want both:\n"
+                            + String.join("\n", leftFromEarlier);
+        }
+    }
 
     @Override
     public void run() {
@@ -62,18 +69,20 @@ public final class ExportCommand extends NamedDatasetCommand {
                         files.files().stream().map(Path::toString).toList(),
                         report.cells(),
                         report.snapshot().version(),
-                        report.snapshot().toString());
+                        report.snapshot().toString(),
+                        files.leftFromEarlier(name).stream().map(Path::toString).toList());
             }
         });
         terminal()
                 .answer(
                         exported,
-                        () -> "Wrote %s as %s in %s, at snapshot %s."
+                        () -> "Wrote %s as %s in %s, at snapshot %s.%s"
                                 .formatted(
                                         HumanFormat.count(exported.cells(), "cell"),
                                         HumanFormat.count(exported.files().size(), "file"),
                                         folder,
-                                        exported.snapshotId()));
+                                        exported.snapshotId(),
+                                        exported.warning()));
     }
 
     /** What is no angle becomes one that no region may have. */

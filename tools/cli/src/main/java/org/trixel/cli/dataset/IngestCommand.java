@@ -143,7 +143,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
                 "Ingesting " + HumanFormat.count(sources.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, sources, namesakes(), progress));
         return ArchiveReport.of(
-                report, arguments.stream().mapToLong(reader::outOfRange).sum(), sources.size());
+                report, arguments.stream().mapToLong(reader::outOfRange).sum(), sources.size(), List.of());
     }
 
     private ArchiveReport ingestMosaic() {
@@ -151,7 +151,8 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "A mosaic is stored whole. Leave out --incremental and --keep-last.");
         }
-        List<Path> files = Mosaic.filesOf(arguments);
+        Mosaic.Tiles tiles = Mosaic.Tiles.of(arguments);
+        List<Path> files = tiles.files();
         List<Mosaic> opened = new CopyOnWriteArrayList<>();
         Function<Dataset, CellSource> whole = dataset -> {
             Mosaic source = new Mosaic(dataset, files, options.toReading());
@@ -161,7 +162,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
         IngestReport report = request(
                 "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, List.of(whole), namesakes(), progress));
-        return ArchiveReport.of(report, opened.getLast().outOfRange(), files.size());
+        return ArchiveReport.of(report, opened.getLast().outOfRange(), files.size(), tiles.strays());
     }
 
     private ArchiveReport ingestMany(List<Listed> files, ArchiveReader reader) {
@@ -199,6 +200,9 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
                             report.strays().stream().limit(STRAYS_SHOWN).collect(Collectors.joining(", ")),
                             report.strays().size() > STRAYS_SHOWN ? " and others" : ""));
         }
+        report.superseded()
+                .forEach(file ->
+                        lines.add("Left out %s, since later files have all its steps or granules.".formatted(file)));
         if (report.skipped() > 0) {
             lines.add("Skipped %s that %s has already.".formatted(HumanFormat.count(report.skipped(), "file"), name));
         }

@@ -10,9 +10,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
-import org.trixel.cli.archive.ArchiveSurvey;
 import org.trixel.cli.archive.FileListing;
+import org.trixel.cli.archive.Strays;
+import org.trixel.formats.read.FileFingerprint;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.model.cells.CellPositions;
@@ -35,7 +37,7 @@ public final class Mosaic implements CellSource {
     /** As many as a file's chunks usually have. Across a global grid of 30 m they take seconds, which the node will wait. */
     private static final int SPOOLED_ROWS = 1024;
 
-    private record Part(Path file, MosaicGrid.Rectangle place) {}
+    private record Part(Path file, String edition, MosaicGrid.Rectangle place) {}
 
     /** The rows of one file that are spooled together, from one of its own rows. */
     private record Strip(Part part, int firstRow) {
@@ -66,11 +68,13 @@ public final class Mosaic implements CellSource {
         grid = gridOf(dataset.schema(), "Dataset '" + dataset.name() + "'");
         MosaicGrid places = new MosaicGrid(grid);
         for (Path file : files) {
+            String edition = FileFingerprint.of(file);
             try (CellSource source = FileReaders.open(file, dataset, given, (_, _) -> {})) {
                 RectilinearGrid own = gridOf(source.schema(), file);
                 new SchemaCheck(new Dataset(dataset.name(), on(own, schema()), dataset.halo(), Map.of()), source).run();
                 parts.add(new Part(
                         file,
+                        edition,
                         places.placeOf(own)
                                 .orElseThrow(() -> new TrixelException(
                                         ErrorCode.SCHEMA_MISMATCH,
@@ -91,16 +95,20 @@ public final class Mosaic implements CellSource {
         return on(union.toGrid(), sample);
     }
 
-    /** The files that some arguments name, without the notes and checksums in their folders. */
-    public static List<Path> filesOf(List<Path> arguments) {
-        List<Path> files = FileListing.of(arguments).stream()
-                .filter(file -> file.isNamed() || ArchiveSurvey.isMeantAsData(file.path()))
-                .map(FileListing.Listed::path)
-                .toList();
-        if (files.isEmpty()) {
-            throw new TrixelException(ErrorCode.BAD_FILE, "There is no file of data in %s.", arguments);
+    /** The files that some arguments name, and apart from those the notes and checksums in their folders. */
+    public record Tiles(List<Path> files, Set<Path> strays) {
+        public static Tiles of(List<Path> arguments) {
+            List<FileListing.Listed> listed = FileListing.of(arguments);
+            Set<Path> strays = Strays.among(listed, _ -> false);
+            List<Path> files = listed.stream()
+                    .map(FileListing.Listed::path)
+                    .filter(path -> !strays.contains(path))
+                    .toList();
+            if (files.isEmpty()) {
+                throw new TrixelException(ErrorCode.BAD_FILE, "There is no file of data in %s.", arguments);
+            }
+            return new Tiles(files, strays);
         }
-        return files;
     }
 
     private static RectilinearGrid gridOf(Schema schema, Object owner) {
@@ -188,6 +196,9 @@ public final class Mosaic implements CellSource {
                                 parts.getFirst().file());
                     }
                 });
+            }
+            if (!part.edition().equals(FileFingerprint.of(part.file()))) {
+                throw CellSource.changed(part.file().toString());
             }
         }
         return rows;

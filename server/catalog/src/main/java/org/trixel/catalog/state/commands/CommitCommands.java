@@ -351,11 +351,11 @@ final class CommitCommands {
     private void count(BatchRecord batch, int sign) {
         int live = Collections.frequency(batch.getHiddenAtList(), 0L);
         int all = batch.getUnitsCount();
-        long cells = batch.getOriginsCount() == 0
+        long cells = BatchTable.cellsOf(batch, 0).isEmpty()
                 ? batch.getCells() / all * live + batch.getCells() % all * live / all
                 : IntStream.range(0, all)
                         .filter(place -> batch.getHiddenAt(place) == 0)
-                        .mapToLong(place -> batch.getOrigins(place).getCells())
+                        .mapToLong(place -> BatchTable.cellsOf(batch, place).orElseThrow())
                         .sum();
         totals.setCells(totals.getCells() + sign * cells);
         totals.setBytes(totals.getBytes() + (live > 0 ? sign * batch.getBytes() : 0));

@@ -9,6 +9,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.trixel.catalog.state.limits.MeteredTiles;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
@@ -110,7 +111,8 @@ final class CompactedRecord {
         return BatchRecord.Origin.newBuilder()
                 .setVersion(source.getVersion())
                 .setTimes(source.getTimes())
-                .setCells(source.getCells() / units + (place < source.getCells() % units ? 1 : 0))
+                .setCells(BatchTable.cellsOf(source, place)
+                        .orElse(source.getCells() / units + (place < source.getCells() % units ? 1 : 0)))
                 .build();
     }
 }

@@ -155,6 +155,9 @@ final class ManifestCheck {
                 "a batch with extents must have one for each unit, and its units in order");
         for (UnitExtentProto extent : batch.getUnitExtentsList()) {
             checkArgument(times.contains(ModelWire.decode(extent).times()), "a unit lies outside its batch's times");
+            checkArgument(
+                    extent.getCells() >= 0 && extent.getCells() <= batch.getCells(),
+                    "a unit has more cells than its batch, or fewer than none");
         }
         BatchRecord.Builder record = BatchRecord.newBuilder()
                 .addAllUnitExtents(batch.getUnitExtentsList())

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.TileRuns;
 import org.trixel.catalog.state.tables.VersionGaps;
 import org.trixel.catalog.v1.BatchRecord;
@@ -216,9 +217,7 @@ public final class LoadedBatch implements StoredBatch {
                         record.getStepsCount() > 0 ? OptionalLong.of(record.getSteps(place)) : OptionalLong.empty(),
                         record.getGranulesCount() > 0 ? record.getGranules(place) : "",
                         extentOf(record, place).times(),
-                        record.getOriginsCount() > 0
-                                ? record.getOrigins(place).getCells()
-                                : (cells + place) / units.length,
+                        BatchTable.cellsOf(record, place).orElse((cells + place) / units.length),
                         VersionGaps.atOrAfter(view.head(), addedAt.length == 0 ? version : addedAt[place])))
                 .toList();
     }

@@ -1,7 +1,9 @@
 package org.trixel.catalog.state.tables;
 
+import java.util.OptionalLong;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Totals;
 import org.trixel.model.dataset.DatasetId;
 
@@ -22,5 +24,15 @@ public final class BatchTable {
 
     public static StoreKey keyOf(long serial, long number) {
         return CatalogTable.BATCHES.key.and(serial).and(number);
+    }
+
+    /** The cells of the unit at a place. Empty if the record says no more than that it has its share. */
+    public static OptionalLong cellsOf(BatchRecord batch, int place) {
+        if (batch.getOriginsCount() > 0) {
+            return OptionalLong.of(batch.getOrigins(place).getCells());
+        }
+        return batch.getUnitExtentsCount() > 0 && batch.getUnitExtents(0).hasCells()
+                ? OptionalLong.of(batch.getUnitExtents(place).getCells())
+                : OptionalLong.empty();
     }
 }

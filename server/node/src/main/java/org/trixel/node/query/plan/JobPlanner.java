@@ -190,7 +190,8 @@ public final class JobPlanner {
                 .setSnapshot(snapshot.orElseGet(catalog.view()::version))
                 .setHasFormat7(catalog.view().format() >= 7)
                 .build();
-        Job job = memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, readable));
+        Job job = memory.parse(
+                record.getUser(), record.getSerializedSize(), () -> bind(record, /* isConfirmed= */ false, readable));
         List<String> ids = job.datasets()
                 .map(Dataset::id)
                 .distinct()
@@ -295,7 +296,8 @@ public final class JobPlanner {
     private Checked load(Synopsis synopsis, Supplier<JobRecord> whole, Map<String, Dataset> byName) {
         Checked checked = memory.parse(synopsis.user(), synopsis.bytes(), () -> {
             JobRecord record = whole.get();
-            return new Checked(record, bind(record, name -> Optional.ofNullable(byName.get(name))));
+            return new Checked(
+                    record, bind(record, /* isConfirmed= */ true, name -> Optional.ofNullable(byName.get(name))));
         });
         findReaches(checked);
         return checked;
@@ -312,8 +314,11 @@ public final class JobPlanner {
         }
     }
 
-    private Job bind(JobRecord record, Function<String, Optional<Dataset>> datasets) {
-        var formats = new JobFormats(catalog.view().formatOf(record.getSnapshot()), record.getHasFormat7() ? 7 : 6);
+    private Job bind(JobRecord record, boolean isConfirmed, Function<String, Optional<Dataset>> datasets) {
+        var formats = new JobFormats(
+                catalog.view().formatOf(record.getSnapshot()),
+                record.getHasFormat7() ? 7 : 6,
+                isConfirmed && !record.getHasFormat7());
         return Job.bind(JobSpec.parse(record.getText()).in(formats), record.getRegions(), datasets);
     }
 
