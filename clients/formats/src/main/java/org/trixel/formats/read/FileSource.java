@@ -28,6 +28,7 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -41,6 +42,7 @@ record FileSource(
         FileEdition edition,
         ArrayFile arrays,
         CfFile cells,
+        Optional<Description> description,
         BiConsumer<Integer, Long> outOfRange)
         implements CellSource {
 
@@ -65,6 +67,7 @@ record FileSource(
             ArrayFile arrays = FormatDetector.open(path, draft.settled(), paths);
             try {
                 CfFile cells;
+                Description description;
                 try {
                     var cache = new ChunkCache(cacheBytes);
                     Optional<ExportReading> export = ExportReading.of(arrays);
@@ -78,6 +81,9 @@ record FileSource(
                                     draft,
                                     cache,
                                     UnaryOperator.identity());
+                    description = export.isPresent()
+                            ? Description.ofExport(export.get().note().dataset())
+                            : cells.description();
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());
                     throw e;
@@ -85,7 +91,7 @@ record FileSource(
                 checkNoDoubts(draft.doubts());
                 edition.checkStillThere();
                 OPEN.add(arrays);
-                return new FileSource(errors, edition, arrays, cells, (_, _) -> {});
+                return new FileSource(errors, edition, arrays, cells, Optional.of(description), (_, _) -> {});
             } catch (Throwable e) {
                 arrays.close();
                 throw e;
@@ -100,6 +106,7 @@ record FileSource(
                 edition,
                 arrays,
                 cells,
+                description,
                 (unit, more) -> listener.accept(unit, byUnit.merge(unit, more, Long::sum)));
     }
 

@@ -17,6 +17,7 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
 
@@ -136,6 +137,11 @@ record InspectedFile(
         @Override
         public Experiment experiment() {
             return experiment;
+        }
+
+        @Override
+        public Optional<Description> description() {
+            return opened().description();
         }
 
         @Override

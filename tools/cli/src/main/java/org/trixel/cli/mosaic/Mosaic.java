@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Optional;
 import java.util.function.Function;
 import org.trixel.cli.archive.FileListing;
 import org.trixel.cli.archive.Strays;
@@ -23,6 +24,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -61,6 +63,8 @@ public final class Mosaic implements CellSource {
     private final Map<Strip, SpooledRows> spooled = new HashMap<>();
     private final Map<Strip, Long> outOfRange = new HashMap<>();
 
+    private final Map<String, String> saidByAll = new HashMap<>();
+
     /** Reads each file's header, and refuses any that does not suit the dataset. */
     public Mosaic(Dataset dataset, List<Path> files, Reading given) {
         this.dataset = dataset;
@@ -72,6 +76,11 @@ public final class Mosaic implements CellSource {
             try (CellSource source = FileReaders.open(file, dataset, given, (_, _) -> {})) {
                 RectilinearGrid own = gridOf(source.schema(), file);
                 new SchemaCheck(new Dataset(dataset.name(), on(own, schema()), dataset.halo(), Map.of()), source).run();
+                Map<String, String> said = source.description().orElseThrow().facts();
+                if (parts.isEmpty()) {
+                    saidByAll.putAll(said);
+                }
+                saidByAll.entrySet().retainAll(said.entrySet());
                 parts.add(new Part(
                         file,
                         edition,
@@ -231,6 +240,11 @@ public final class Mosaic implements CellSource {
     @Override
     public List<IngestUnit> units() {
         return List.of(IngestUnit.Step.TIMELESS);
+    }
+
+    @Override
+    public Optional<Description> description() {
+        return Optional.of(Description.of(saidByAll));
     }
 
     @Override
