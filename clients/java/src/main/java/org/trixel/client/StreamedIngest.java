@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.ingest.slab.SlabEncoder;
@@ -86,7 +87,15 @@ final class StreamedIngest implements IngestAttempts.Attempt {
             try (CellSource lone = files.getFirst().apply(dataset)) {
                 headers = IngestFiles.of(files.getFirst(), lone, dataset);
                 if (headers.areFew(limits)) {
-                    return streamAtOneNode(dataset, headers.cells(), call -> send(call, lone, 0));
+                    // A further try opens it anew, since a source may count what is read from it.
+                    AtomicBoolean isRead = new AtomicBoolean();
+                    return streamAtOneNode(dataset, headers.cells(), call -> {
+                        if (isRead.getAndSet(true)) {
+                            sendAll.accept(call);
+                        } else {
+                            send(call, lone, 0);
+                        }
+                    });
                 }
             }
         } else {

@@ -100,6 +100,7 @@ class CutOffWatchTest {
             case SplitRequest _, AlterRequest _ -> work(host, request);
             default ->
                 Pong.newBuilder()
+                        .setFormat(8)
                         .setReady(true)
                         .setSite(host)
                         .setLacksCatalog(!asked.isEmpty() && !hasCatalog.test(host))

@@ -124,7 +124,7 @@ class IngestAttemptsTest {
             case DescribeRequest describe when describe.getMayBeStale() -> describe(known);
             case DescribeRequest _ -> describeCurrent();
             case IngestRequest step -> answerStep(step);
-            default -> Pong.newBuilder().setReady(true).build();
+            default -> Pong.newBuilder().setFormat(8).setReady(true).build();
         };
     }
 

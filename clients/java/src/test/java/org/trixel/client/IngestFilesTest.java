@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,23 @@ class IngestFilesTest {
             }
             assertThat(sent).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(steps);
         }
+    }
+
+    @Test
+    void aFileInSeveralPartsIsRefusedOnceItHasChanged() {
+        AtomicReference<String> edition = new AtomicReference<>("first");
+        Function<Dataset, CellSource> file =
+                dataset -> new ForwardingSource(file(List.of(1L, 50L)).apply(dataset)) {
+                    @Override
+                    public Supplier<String> presentEdition() {
+                        return edition::toString;
+                    }
+                };
+        IngestFiles read = IngestFiles.read(List.of(file), GRID);
+        Runnable check = read.pinEditions(read.divide(new PartLimits(1, 1, 1), BUCKET, 1));
+        check.run();
+        edition.set("second");
+        assertThatThrownBy(check::run).hasMessageContaining("changed while it was read");
     }
 
     @Test

@@ -49,12 +49,16 @@ final class OneCellIngest {
         return run(files, 1, client);
     }
 
-    static IngestReport run(int files, int cells, TrixelClient client) {
-        CellSource file = ArraySource.ofPoints(
+    static CellSource file(int cells) {
+        return ArraySource.ofPoints(
                 SCHEMA,
                 List.of(new IngestUnit.Granule("g")),
                 new CellPositions(new int[cells], new int[cells], new long[cells]),
                 List.of(List.of(new LayerValues.Doubles(new double[cells], Packing.NONE))));
+    }
+
+    static IngestReport run(int files, int cells, TrixelClient client) {
+        CellSource file = file(cells);
         return client.ingest("track", Collections.nCopies(files, _ -> file), ProgressListener.NONE);
     }
 

@@ -7,14 +7,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.Pong;
 
@@ -22,6 +25,48 @@ class StreamedIngestTest {
     @Test
     void aFewSmallFilesDeclareTheirSize() {
         assertThat(cellsDeclaredFor(3, ErrorCode.BAD_FILE)).containsExactly(3L);
+    }
+
+    @Test
+    void aGranulePassesOverANodeThatCannotTellNamesakesApart() {
+        Dataset track = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
+        Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
+            case DescribeRequest _ -> OneCellIngest.describe(track);
+            case IngestRequest _ -> throw new TrixelException(ErrorCode.BAD_FILE, "At %s", host);
+            default ->
+                Pong.newBuilder()
+                        .setReady(true)
+                        .setSiteSize(host.equals("old") ? 0 : 2)
+                        .build();
+        });
+        try (TrixelClient client = new TrixelClient(List.of("old:1", "new:1"), dialer, Duration.ofMinutes(1))) {
+            assertThatThrownBy(() -> OneCellIngest.run(1, client)).hasMessage("At new");
+        }
+    }
+
+    @Test
+    void aFurtherTryOpensALoneFileAnew() {
+        Dataset track = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> switch (request) {
+            case DescribeRequest _ -> OneCellIngest.describe(track);
+            case IngestRequest ingest
+            when ingest.hasStart() ->
+                IngestReply.newBuilder()
+                        .setAccepted(IngestReply.Accepted.getDefaultInstance())
+                        .build();
+            case IngestRequest _ -> throw new TrixelException(ErrorCode.LIMIT_EXCEEDED, "Refused");
+            default -> Pong.newBuilder().setReady(true).setFormat(8).build();
+        });
+        AtomicInteger openings = new AtomicInteger();
+        Function<Dataset, CellSource> file = _ -> {
+            openings.incrementAndGet();
+            return OneCellIngest.file(1);
+        };
+        try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, Duration.ofMinutes(1))) {
+            assertThatThrownBy(() -> client.ingest("track", List.of(file), ProgressListener.NONE))
+                    .hasMessage("Refused");
+        }
+        assertThat(openings).hasValue(2);
     }
 
     @Test
@@ -59,7 +104,7 @@ class StreamedIngestTest {
             default ->
                 host.equals("frozen")
                         ? ScriptedChannel.NEVER
-                        : Pong.newBuilder().setReady(true).build();
+                        : Pong.newBuilder().setFormat(8).setReady(true).build();
         });
         try (TrixelClient client =
                 new TrixelClient(List.of("own:1", "frozen:1", "home:1"), dialer, Duration.ofMinutes(1))) {
@@ -78,7 +123,7 @@ class StreamedIngestTest {
                 declared.add(ingest.getStart().getMaxCells());
                 throw new TrixelException(refusal, "Refused");
             }
-            default -> Pong.newBuilder().setReady(true).build();
+            default -> Pong.newBuilder().setFormat(8).setReady(true).build();
         };
         assertThatThrownBy(() -> OneCellIngest.run(files, answers, Duration.ofMinutes(1)))
                 .hasMessage("Refused");

@@ -49,7 +49,11 @@ class WriteRetryTest {
 
     private synchronized Object answer(Object request) {
         if (!(request instanceof DeleteRequest delete)) {
-            return Pong.newBuilder().setReady(true).setVersion(version).build();
+            return Pong.newBuilder()
+                    .setFormat(8)
+                    .setReady(true)
+                    .setVersion(version)
+                    .build();
         }
         seenVersions.add(delete.getSeenVersion());
         if (rivals-- > 0) {

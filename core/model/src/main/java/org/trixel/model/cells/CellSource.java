@@ -1,8 +1,8 @@
 package org.trixel.model.cells;
 
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.RectilinearGrid;

@@ -80,6 +80,18 @@ class TileMapTest {
     }
 
     @Test
+    void everyNodeThatKeepsALeafOfATimelessTileNoticesItsSplit() {
+        TileMap before = TileMap.of(Samples.federation(2, 2, 2, 2, 2, 2));
+        Tile tile = new Tile(EVERY_SLOT.getFirst().trixel(), TimeRange.ALWAYS);
+        TileMap after = before.withSplits(List.of(new TileSplit(tile, 1, 1, List.of(1, 1, 1, 1), true)), List.of());
+        assertThat(before.federation().members())
+                .filteredOn(node ->
+                        after.leavesNowAndNext(tile).anyMatch(leaf -> after.isOnEveryNodeAt(node.site(), leaf, true)))
+                .isNotEmpty()
+                .allMatch(node -> after.differenceFor(node, before).splitTiles().contains(tile));
+    }
+
+    @Test
     void aSinglePeriodIsSpreadEvenly() {
         Federation federation = Samples.federation(5, 5, 5);
         TileMap map = TileMap.of(federation);

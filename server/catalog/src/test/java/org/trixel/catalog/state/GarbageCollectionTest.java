@@ -91,6 +91,20 @@ class GarbageCollectionTest {
         assertThat(retentionRegistry.isWaiting()).isFalse();
     }
 
+    @Test
+    void aDeletedBatchOfWhichATagHoldsOnlyAPartIsRewritten() {
+        keep(HOUR_LONG, HOUR_LONG);
+        CompactionRegistry compactions = log.replica.compactions((command, _) -> log.append(command.toBuilder()));
+        log.commit(steps(log.view, 0, 1));
+        log.commit(steps(log.view, 0));
+        changeTag("paper", false);
+        log.commit(steps(log.view, 0, 1));
+        pass(Duration.ofHours(2));
+        assertThat(compactions.batchesWithDeadSpace(9))
+                .map(compactions::unitsNeeded)
+                .containsExactly(List.of(1));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 180_000_000_000_000L})
     void versionsGoOnExpiringAcrossTheGapThatARecoveryLeaves(long clockVersion) {

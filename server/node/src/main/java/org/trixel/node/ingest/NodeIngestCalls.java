@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.ingest.IngestCalls;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
@@ -23,7 +25,6 @@ import org.trixel.protocol.v1.SaveProto;
  * {@link BatchVerifier}, the {@link ParcelReplicator}, the {@link IngestCommitter} and the catalog. An instance serves one attempt.
  */
 final class NodeIngestCalls implements IngestCalls {
-    private static final int FIRST_FORMAT_WITH_DESCRIPTIONS = 8;
     private static final Duration MIN_WAIT = Duration.ofSeconds(4);
 
     private final Catalog catalog;
@@ -35,7 +36,7 @@ final class NodeIngestCalls implements IngestCalls {
     private final boolean isBulk;
 
     /** Decided once, since a repeat of a commit must be the same request. */
-    private final boolean keepsDescriptions;
+    private final int format;
 
     private final Stopwatch age = new Stopwatch();
     private final StageTimer stages = new StageTimer();
@@ -56,7 +57,8 @@ final class NodeIngestCalls implements IngestCalls {
         this.isBulk = isBulk;
         this.health = health;
         this.catalog = catalog;
-        this.keepsDescriptions = catalog.view().format() >= FIRST_FORMAT_WITH_DESCRIPTIONS;
+        // What format 7 added is needed where it is set, and is refused rather than left out.
+        this.format = Math.max(7, catalog.view().format());
         this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
@@ -113,13 +115,13 @@ final class NodeIngestCalls implements IngestCalls {
     }
 
     void replaceExperiments() {
-        additions.setReplacesExperiments(keepsDescriptions);
+        additions.setReplacesExperiments(true);
     }
 
     /** As the catalog is to get it. */
     IngestManifest completed(IngestManifest manifest) {
-        IngestManifest.Builder whole = manifest.toBuilder().mergeFrom(additions.build());
-        return (keepsDescriptions ? whole : whole.clearDescriptions().clearUnitDescriptions()).build();
+        IngestManifest whole = manifest.toBuilder().mergeFrom(additions.build()).build();
+        return format < StateFormat.NEWEST ? FormatGate.cutTo(format, whole) : whole;
     }
 
     @Override

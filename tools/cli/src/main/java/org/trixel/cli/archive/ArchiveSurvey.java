@@ -1,6 +1,8 @@
 package org.trixel.cli.archive;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.ImmutableLongArray;
@@ -22,7 +24,9 @@ import java.util.stream.Stream;
 import org.trixel.cli.archive.FileListing.Listed;
 import org.trixel.client.Namesakes;
 import org.trixel.formats.read.FileFingerprint;
+import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
@@ -57,6 +61,8 @@ final class ArchiveSurvey {
     private final Map<Path, IngestedFiles.Holding> holdings = new ConcurrentHashMap<>();
     private final Map<Path, InspectedFile> headers = new ConcurrentHashMap<>();
     private final Map<Path, Optional<TimeRange>> granuleTimes = new ConcurrentHashMap<>();
+    private final Map<Path, Description> descriptions = new ConcurrentHashMap<>();
+    private final Interner<Description> alike = Interners.newStrongInterner();
     private final Map<Path, TrixelException> faults = new ConcurrentHashMap<>();
     private final SetMultimap<Path, Long> sent = HashMultimap.create();
 
@@ -88,7 +94,7 @@ final class ArchiveSurvey {
         examineRivals();
     }
 
-    /** A unit that is left to another file is never sent, so no node would see its damage or its times. */
+    /** A unit that is left to another file is never sent, so no node would see its damage, its times or its description. */
     private void examineRivals() {
         Set<Long> seen = new HashSet<>();
         Set<Long> shared = order.stream()
@@ -100,7 +106,13 @@ final class ArchiveSurvey {
                 .toList();
         examine(rivals, _ -> {}, path -> {
             InspectedFile file = inspect(path);
-            if (repeats == ArchiveLoad.Repeats.KEEP_LAST && (isSwath() || !holdings.containsKey(path))) {
+            if (repeats == ArchiveLoad.Repeats.REFUSE) {
+                return;
+            }
+            try (CellSource source = reader.open(path, dataset)) {
+                source.description().ifPresent(said -> descriptions.put(path, alike.intern(said)));
+            }
+            if (isSwath() || !holdings.containsKey(path)) {
                 granuleTimes.put(path, reader.verify(file.only(unit -> shared.contains(unit.key())), dataset));
             }
         });
@@ -193,12 +205,12 @@ final class ArchiveSurvey {
     }
 
     private Optional<String> objection(InspectedFile later, InspectedFile earlier) {
+        if (namesakes == Namesakes.REPLACE) {
+            return Optional.empty();
+        }
         if (later.experiment().contradicts(earlier.experiment())) {
             return Optional.of("they are of the experiments '%s' and '%s'. Give each a dataset of its own"
                     .formatted(later.experiment().name(), earlier.experiment().name()));
-        }
-        if (namesakes == Namesakes.REPLACE) {
-            return Optional.empty();
         }
         if (timesOf(earlier)
                 .filter(times -> timesOf(later).filter(times::overlaps).isEmpty())
@@ -206,7 +218,14 @@ final class ArchiveSurvey {
             return Optional.of("their times do not meet. To keep both, rename one, or ingest a link to it under another"
                     + " name. To discard the earlier one, add --replace");
         }
-        return Optional.empty();
+        return Optional.ofNullable(descriptions.get(later.path()))
+                .filter(said -> !said.equals(Description.ofExport(dataset.name())))
+                .flatMap(said ->
+                        Optional.ofNullable(descriptions.get(earlier.path())).map(said::differencesFrom))
+                .filter(places -> !places.isEmpty())
+                .map(places ->
+                        "they describe themselves otherwise, in %s. Give each series a dataset of its own; or to discard the earlier one, add --replace"
+                                .formatted(String.join(", ", places)));
     }
 
     private Optional<TimeRange> timesOf(InspectedFile file) {

@@ -1,0 +1,89 @@
+"""Before `upgrade finalize`, each command does what it says, or is refused and changes nothing.
+
+A new command or option gets a row in COMMANDS, and a new format a folder in `releases`.
+"""
+
+import json
+
+import numpy as np
+import pytest
+
+from harness.cluster import Cluster
+from harness.files import write_swath
+from harness.samples import grid, save
+from upgrades.test_earlier_releases import own_marks, unpack  # noqa: F401
+from upgrades.test_rolling_upgrade import EARLIER, earlier, start_earlier
+
+FORMATS = {"517434b7": 6, "7c17572e": 7}
+NEVER = 1000
+
+# The first format in which each works. They run in this order.
+COMMANDS = [
+    (6, "dataset create orbits --like day0/orbit.nc"),
+    (6, "ingest orbits day0 --incremental --keep-last"),
+    (NEVER, "ingest orbits day9/orbit.nc"),
+    (6, "ingest orbits day9/orbit.nc --replace"),
+    (7, "dataset create totals --like totals.nc --totals v=running --restart 1d"),
+    (6, "dataset show orbits --snapshot {version}"),
+    (6, "dataset list --snapshot {version}"),
+    (6, "run rain.json -o answer.nc --snapshot {version}"),
+    (7, "run rain.json --save daily"),
+    (7, "export orbits -o exported"),
+    (7, "tag add paper"),
+    (7, "tag remove paper"),
+    (7, "user add reader"),
+    (7, "user renew reader --expires 1d"),
+    (7, "dataset grant orbits reader read"),
+    (7, "dataset revoke orbits reader"),
+    (7, "dataset restrict orbits"),
+    (7, "user revoke reader"),
+    (7, "jobs"),
+    (7, "cancel {job}"),
+    (7, "backup -o catalog.backup"),
+    (7, "dataset drop orbits --yes"),
+    (7, "dataset restore orbits"),
+    (6, "dataset drop orbits --yes --purge"),
+]
+
+
+def write_inputs(folder):
+    for name, hour, cells in ("day0/orbit", 0, 2), ("day0/longer", 1, 5), ("day9/orbit", 216, 2):
+        (folder / name).parent.mkdir(exist_ok=True)
+        ones = np.ones(cells)
+        write_swath(folder / f"{name}.nc", ones, ones, hour * ones, {"v": ones}, units="hours since 2020-01-01")
+    save(grid(np.ones((4, 2, 2)).cumsum(0), [6, 12, 18, 24], units="mm"), folder / "totals.nc")
+
+
+@pytest.mark.parametrize("first_node", ["upgraded", "earlier"])
+@pytest.mark.parametrize("release", FORMATS)
+def test_each_command_works_or_changes_nothing(tmp_path, release, first_node):
+    if first_node == "earlier" and not (EARLIER and newest_format_of_earlier() == FORMATS[release]):
+        pytest.skip("TRIXEL_EARLIER_RELEASE does not name that release")
+    write_inputs(old := unpack(release, tmp_path / "old"))
+    with Cluster(old / "cluster", sites=1, nodes_per_site=4, heap="384m") as cluster:
+        first, *_, last = cluster.names()
+        if first_node == "earlier":
+            cluster.stop(first)
+            start_earlier(cluster, first)
+        job = cluster.json("submit", old / "rain.json", node=last)["job"]
+
+        def state():
+            names = [each["name"] for each in cluster.json("dataset", "list", node=last)["datasets"]]
+            return cluster.status(node=last)["version"], names
+
+        after = state()
+        for since, command in COMMANDS:
+            before = after
+            words = command.format(version=before[0], job=job).split()
+            outcome = cluster.call(*words, cwd=old, env={"XDG_STATE_HOME": str(tmp_path)})
+            after = state()
+            if since <= FORMATS[release]:
+                outcome.succeeded()
+            else:
+                assert ("--replace" if since == NEVER else "upgrade finalize") in outcome.failed(), command
+                assert after == before, command
+
+
+def newest_format_of_earlier():
+    """The first release had no `--version`."""
+    return json.loads(earlier("--version", "--json").stdout or "{}").get("newest_format", 6)
