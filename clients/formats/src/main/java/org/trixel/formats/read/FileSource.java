@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
@@ -71,9 +72,15 @@ record FileSource(
                     var cache = new ChunkCache(cacheBytes);
                     Optional<ExportReading> export = ExportReading.of(arrays);
                     cells = export.isPresent()
-                            ? export.get().interpret(baseName(path), paths, dataset, draft, cache)
+                            ? export.get().interpret(GranuleName.of(path), paths, dataset, draft, cache)
                             : new CfFile(
-                                    arrays, baseName(path), paths, dataset, draft, cache, UnaryOperator.identity());
+                                    arrays,
+                                    GranuleName.of(path),
+                                    paths,
+                                    dataset,
+                                    draft,
+                                    cache,
+                                    UnaryOperator.identity());
                     description = export.isPresent()
                             ? FileDescription.ofExport(export.get().note().dataset())
                             : cells.description();
@@ -153,6 +160,12 @@ record FileSource(
     }
 
     @Override
+    public Supplier<String> presentEdition() {
+        Path file = errors.file();
+        return () -> FileFingerprint.of(file);
+    }
+
+    @Override
     public int rows() {
         return cells.rows();
     }
@@ -206,9 +219,5 @@ record FileSource(
             edition.checkNotRewritten();
             return read;
         });
-    }
-
-    private static String baseName(Path path) {
-        return String.valueOf(path.toAbsolutePath().normalize().getFileName());
     }
 }
