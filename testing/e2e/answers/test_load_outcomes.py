@@ -50,7 +50,7 @@ class File:
     # The hour of each step or granule.
     units: dict
     value: float
-    is_damaged: bool
+    damage: str | None
 
 
 def modelled(stored, files, incremental, keep_last):
@@ -59,11 +59,12 @@ def modelled(stored, files, incremental, keep_last):
     def may_replace(file, cells):
         return all(unit not in cells or cells[unit][0] == hour for unit, hour in file.units.items())
 
-    sound = [file for file in files if not file.is_damaged]
+    sound = [file for file in files if not file.damage]
+    rivals = [file for file in files if file.damage != "header"]
     while True:
         given, taken = {}, []
         for file in sound:
-            is_alone = not any(file.units.keys() & other.units.keys() for other in sound if other is not file)
+            is_alone = not any(file.units.keys() & other.units.keys() for other in rivals if other is not file)
             if may_replace(file, given) if keep_last else is_alone:
                 given |= {unit: (hour, file.value) for unit, hour in file.units.items()}
                 taken.append(file)
@@ -90,9 +91,10 @@ def test_any_sequence_of_loads_leaves_the_cells_of_a_plain_model(mirror, ingest,
             units = {path.name: 2 * int(path.stem) + (first == 0)}
             granule(path, units[path.name], value)
         if damage:
-            in_chunk = damage == "chunk" and kind == "grid"
+            damage = damage if kind == "grid" else "header"
+            in_chunk = damage == "chunk"
             path.write_bytes(path.read_bytes().replace(value.tobytes(), bytes(8), 1) if in_chunk else b"")
-        files[path] = File(units, value, bool(damage))
+        files[path] = File(units, value, damage)
 
     paths = [tmp_path / f"{number}" / f"{number % 3}.nc" for number in range(6)]
     for path in paths:

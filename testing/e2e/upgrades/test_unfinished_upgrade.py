@@ -71,17 +71,15 @@ def test_each_command_works_or_changes_nothing(tmp_path, release, first_node):
             names = [each["name"] for each in cluster.json("dataset", "list", node=last)["datasets"]]
             return cluster.status(node=last)["version"], names
 
-        after = state()
         for since, command in COMMANDS:
-            before = after
+            before = state() if since > FORMATS[release] or "{version}" in command else (None,)
             words = command.format(version=before[0], job=job).split()
             outcome = cluster.call(*words, cwd=old, env={"XDG_STATE_HOME": str(tmp_path)})
-            after = state()
             if since <= FORMATS[release]:
                 outcome.succeeded()
             else:
                 assert ("--replace" if since == NEVER else "upgrade finalize") in outcome.failed(), command
-                assert after == before, command
+                assert state() == before, command
 
 
 def newest_format_of_earlier():
