@@ -1,28 +1,42 @@
-"""A rolling upgrade from an earlier release, under load. TRIXEL_EARLIER_RELEASE names a checkout of that release."""
+"""A rolling upgrade under load, from the last release or from the checkout that TRIXEL_EARLIER_RELEASE names."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import PATIENCE_SECONDS, Cluster
+from harness.cluster import PATIENCE_SECONDS, REPOSITORY, Cluster
 from harness.load import under_load
 from harness.mirror import Mirror
 from harness.weather import MAIN_JOB, Weather
 from upgrades import changed_rules
 
-EARLIER = os.environ.get("TRIXEL_EARLIER_RELEASE")
+LAST_RELEASE = "7c17572e"
 
 
-def earlier(*arguments, env=None):
-    command = [Path(EARLIER, "trixel"), *map(str, arguments)]
-    return subprocess.run(
-        command, env=os.environ | (env or {}), capture_output=True, text=True, timeout=PATIENCE_SECONDS
-    )
+@pytest.fixture
+def earlier(tmp_path):
+    """Runs a command of the earlier release."""
+    checkout = Path(os.environ.get("TRIXEL_EARLIER_RELEASE") or tmp_path / "earlier")
+    if not checkout.exists():
+        archive = tmp_path / "earlier.tar"
+        if subprocess.run(["git", "archive", "-o", archive, LAST_RELEASE], cwd=REPOSITORY).returncode:
+            pytest.skip(f"the history lacks {LAST_RELEASE}")
+        shutil.unpack_archive(archive, checkout)
+        subprocess.run([checkout / "trixel", "--version"], check=True)
+
+    def call(*arguments, env=None):
+        command = [checkout / "trixel", *map(str, arguments)]
+        return subprocess.run(
+            command, env=os.environ | (env or {}), capture_output=True, text=True, timeout=PATIENCE_SECONDS
+        )
+
+    return call
 
 
-def start_earlier(cluster, name):
+def start_earlier(earlier, cluster, name):
     started = earlier("cluster", "start-node", name, "--dir", cluster.folder)
     assert started.returncode == 0, started.stderr
 
@@ -38,8 +52,7 @@ def test_a_new_federation_starts_finalized(tmp_path):
         assert "TRIXEL_OPERATOR_TOKEN" in refusal
 
 
-@pytest.mark.skipif(not EARLIER, reason="TRIXEL_EARLIER_RELEASE is not set")
-def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_path, random):
+def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_path, random, earlier):
     shape = ["--sites", 3, "--nodes-per-site", 2, "--heap", "512m"]
     started = earlier("cluster", "up", "--dir", tmp_path / "cluster", *shape)
     assert started.returncode == 0, started.stderr
@@ -54,7 +67,10 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
         first = mirror.check(MAIN_JOB)
         submitted = cluster.json("submit", first["job_file"])
         *others, last = cluster.names()
-        assert "earlier release" in cluster.call("upgrade", "finalize").failed()
+        is_format_6 = earlier("--version").returncode != 0
+        counts = changed_rules.EARLIER_COUNTS if is_format_6 else changed_rules.PRESENT_COUNTS
+        if is_format_6:
+            assert "earlier release" in cluster.call("upgrade", "finalize").failed()
 
         with under_load(mirror, weather) as await_more_work:
 
@@ -63,22 +79,25 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
                     cluster.kill(name)
                     start(name)
                     cluster.await_full_replication()
-                    changed_rules.check(mirror, changed_rules.EARLIER_COUNTS, snapshot=first["snapshot"], node=name)
+                    changed_rules.check(mirror, counts, snapshot=first["snapshot"], node=name)
                     await_more_work()
 
             roll(others, cluster.start)
             assert last in cluster.call("upgrade", "finalize").failed()
             analysis = ["run", mirror.write(MAIN_JOB | {"group": {"time": "season"}}), "-o", tmp_path / "none.nc"]
-            assert "finalize" in cluster.call(*analysis, node=others[0]).failed()
-            assert "season" in cluster.call(*analysis, node=last).failed()
-            assert last in cluster.call("recover", "--folder", cluster.folder, restored=True, node=others[0]).failed()
+            if is_format_6:
+                assert "finalize" in cluster.call(*analysis, node=others[0]).failed()
+                assert "season" in cluster.call(*analysis, node=last).failed()
+                assert (
+                    last in cluster.call("recover", "--folder", cluster.folder, restored=True, node=others[0]).failed()
+                )
             mirror.load("meanwhile", weather.cloud(day=1), site=cluster.sites()[0])
             early_name = mirror.check(MAIN_JOB, snapshot=first["snapshot"], node=others[0])["snapshot_id"]
             cluster.wipe(last)
             roll([last], cluster.start)
             assert not cluster.json("upgrade", "status")["finalized"]
 
-            roll(cluster.names(), lambda name: start_earlier(cluster, name))
+            roll(cluster.names(), lambda name: start_earlier(earlier, cluster, name))
             roll(cluster.names(), cluster.start)
             cluster.kill(last)
             assert last in cluster.call("upgrade", "finalize").failed()

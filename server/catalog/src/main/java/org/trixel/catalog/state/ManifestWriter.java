@@ -39,8 +39,7 @@ public final class ManifestWriter {
     }
 
     /** @param propose writes an entry with the manifest, in either form, and returns its value */
-    public long write(IngestManifest whole, ToLongFunction<IngestManifest> propose) {
-        IngestManifest manifest = view.format() >= 8 ? whole : withoutDetachedBounds(whole);
+    public long write(IngestManifest manifest, ToLongFunction<IngestManifest> propose) {
         Optional<IngestManifest> checked =
                 view.format() >= BulkIngestTable.FIRST_FORMAT ? withVerdict(manifest) : Optional.empty();
         try {
@@ -51,13 +50,6 @@ public final class ManifestWriter {
             }
             return propose.applyAsLong(manifest);
         }
-    }
-
-    private static IngestManifest withoutDetachedBounds(IngestManifest manifest) {
-        IngestManifest.Builder cut = manifest.toBuilder();
-        cut.getBatchesBuilderList()
-                .forEach(batch -> batch.getUnitExtentsBuilderList().forEach(extent -> extent.clearDetachedBounds()));
-        return cut.build();
     }
 
     /** Empty if the receipts do not pass. This replica may be behind, so that is for the catalog to say. */
