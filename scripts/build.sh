@@ -120,7 +120,7 @@ remove_old_builds() {
 # training run had. So that run stops at the quick compiler's (C1's) code without counters, and nodes start from that.
 make_aot_cache() {
     [[ -f $jvm_options ]] && return
-    local cache=${jvm_options%.options}.aot log=$root/.build/training.log
+    local made cache=${jvm_options%.options}.aot log=$root/.build/training.log
     say "preparing for quick starts"
     cp "$root/scripts/jvm.options" "$jvm_options.new"
     echo "\"-Djava.library.path=$build/lib/META-INF/native\"" >>"$jvm_options.new"
@@ -130,5 +130,9 @@ make_aot_cache() {
         "$jvm_options.new" "$client_cache" >"$log" 2>&1 ||
         say "commands may start slowly, since the training run failed; see $log"
     if [[ -s $cache ]]; then echo "\"-XX:AOTCache=$cache\"" >>"$jvm_options.new"; fi
+    # Whoever may read the program must be able to read these, whatever the umask.
+    for made in "$jvm_options.new" "$cache" "$client_cache"; do
+        if [[ -f $made ]]; then chmod a+r "$made"; fi
+    done
     mv "$jvm_options.new" "$jvm_options"
 }

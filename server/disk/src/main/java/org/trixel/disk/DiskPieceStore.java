@@ -2,8 +2,10 @@ package org.trixel.disk;
 
 import com.google.common.io.Closer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -34,8 +37,10 @@ import org.trixel.piece.PieceBytes;
 public final class DiskPieceStore implements PieceStore {
     private static final int MAX_OPEN_SEGMENTS = 256;
     private static final int KEYS_PER_PAGE = 1024;
+    private static final int MAX_TRIAL_BYTES = 1 << 20;
 
     private final Path folder;
+    private final SegmentWriter.Disk disk;
     private final Closer resources;
     private final FreeSpace freeSpace;
     private final SegmentFiles segments;
@@ -50,6 +55,11 @@ public final class DiskPieceStore implements PieceStore {
 
     /** The size of the last put that was refused, until it would fit. Puts stop short of the reserve by up to this. */
     private final AtomicLong refusedBytes = new AtomicLong();
+
+    /** The size of the last put that the disk failed, until it takes as much. Free bytes do not show a quota, or inodes. */
+    private final AtomicLong failedBytes = new AtomicLong();
+
+    private final AtomicBoolean isOnTrial = new AtomicBoolean();
 
     /** Creates the folder if need be, and finds every piece that was synced there. */
     public static DiskPieceStore open(Path folder) {
@@ -86,6 +96,7 @@ public final class DiskPieceStore implements PieceStore {
             Closer resources)
             throws IOException {
         this.folder = folder;
+        this.disk = disk;
         this.resources = resources;
         this.freeSpace = freeSpace;
         lock(folder.resolve("lock"));
@@ -118,6 +129,7 @@ public final class DiskPieceStore implements PieceStore {
             inventory.checkWritable();
             queue.put(pieces);
         } catch (IOException e) {
+            failedBytes.set(Math.min(bytes, MAX_TRIAL_BYTES));
             throw freeSpace.fitsPieces(bytes) ? failure("write to", folder, e) : full().causedBy(e);
         } finally {
             promisedBytes.addAndGet(-bytes);
@@ -131,7 +143,31 @@ public final class DiskPieceStore implements PieceStore {
         if (fits) {
             refusedBytes.compareAndSet(refused, 0);
         }
-        return fits;
+        return fits && (failedBytes.get() == 0 || passesTrial());
+    }
+
+    /** Writes a new file and deletes it. No caller waits for another's trial. */
+    private boolean passesTrial() {
+        if (!isOnTrial.compareAndSet(false, true)) {
+            return false;
+        }
+        Path path = folder.resolve("trial");
+        try {
+            Files.deleteIfExists(path);
+            try (FileChannel file = disk.create(path)) {
+                Files.delete(path);
+                ByteBuffer block = ByteBuffer.allocate(4096);
+                for (long left = failedBytes.get(); left > 0; ) {
+                    left -= file.write(block.clear());
+                }
+            }
+            failedBytes.set(0);
+            return true;
+        } catch (IOException _) {
+            return false;
+        } finally {
+            isOnTrial.set(false);
+        }
     }
 
     @Override

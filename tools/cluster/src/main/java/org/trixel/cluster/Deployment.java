@@ -1,5 +1,7 @@
 package org.trixel.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
@@ -25,6 +27,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.file.DurableFiles;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.HttpSettings;
 import org.trixel.node.NodeConfig;
@@ -62,8 +65,10 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                     folder);
         }
         try {
-            Files.createDirectories(
+            DurableFiles.createFolder(requireNonNull(folder.toAbsolutePath().getParent()));
+            Files.createDirectory(
                     folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            DurableFiles.syncParent(folder);
             CertificateAuthority authority = new CertificateAuthority();
             authority.saveTo(folder);
             AccessToken token = authority.newToken();

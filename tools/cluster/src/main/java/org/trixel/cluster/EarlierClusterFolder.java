@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.trixel.model.file.FileStatus;
 import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.PrivateFolders;
@@ -28,7 +29,7 @@ final class EarlierClusterFolder {
 
     /** Gives a cluster an operator's token if it has none. The token is written last, so this can be repeated after a crash. */
     static void addOperatorToken(ClusterFolder folder) throws IOException {
-        if (Files.exists(folder.operatorTokenFile())) {
+        if (FileStatus.exists(folder.operatorTokenFile())) {
             return;
         }
         AccessToken token = CertificateAuthority.loadFrom(folder.secrets()).newToken();

@@ -1,12 +1,8 @@
 package org.trixel.node.save;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -38,6 +34,7 @@ final class ResultSpool implements CellSource {
 
     private final Stage stage;
     private final FileChannel file;
+    private final CheckedValues checked;
     private final long groups;
     private Optional<ResultAxis.Curvilinear> cells = Optional.empty();
 
@@ -53,6 +50,7 @@ final class ResultSpool implements CellSource {
         }
         try {
             file = scratch.newFile();
+            checked = new CheckedValues(file);
         } catch (IOException e) {
             throw failure(e);
         }
@@ -68,11 +66,7 @@ final class ResultSpool implements CellSource {
     void add(ResultBlock.Dense block) {
         try {
             for (int entry = 0; entry < block.values().length; entry++) {
-                ByteBuffer bytes = bufferOf(block.values()[entry].length);
-                bytes.asDoubleBuffer().put(block.values()[entry]);
-                while (bytes.hasRemaining()) {
-                    file.write(bytes, offsetOf(entry, block.firstGroup()) + bytes.position());
-                }
+                checked.write(placeOf(entry, block.firstGroup()), block.values()[entry]);
             }
         } catch (IOException e) {
             throw failure(e);
@@ -85,17 +79,15 @@ final class ResultSpool implements CellSource {
         Grouping grouping = stage.job().grouping();
         long map = ((long) field.period() * grouping.by().count() + field.category())
                 * grouping.space().count();
-        long start = offsetOf(field.entry(), map + field.region() + (long) firstRow * columns());
+        long start = placeOf(field.entry(), map + field.region() + (long) firstRow * columns());
         double[] values = new double[rowCount * columns()];
-        ByteBuffer bytes = bufferOf(values.length);
+        DoubleBuffer inGroupOrder;
         try {
-            while (bytes.hasRemaining()) {
-                checkState(file.read(bytes, start + bytes.position()) >= 0, "The result is not whole");
-            }
+            inGroupOrder = checked.read(start, values.length);
         } catch (IOException e) {
             throw failure(e);
         }
-        DoubleBuffer inGroupOrder = bytes.flip().asDoubleBuffer();
+
         int shift = stage.grid().firstGroupColumn();
         for (int row = 0; row < values.length; row += columns()) {
             inGroupOrder.get(values, row + columns() - shift, shift).get(values, row, columns() - shift);
@@ -152,12 +144,8 @@ final class ResultSpool implements CellSource {
         }
     }
 
-    private long offsetOf(int entry, long group) {
-        return Double.BYTES * (entry * groups + group);
-    }
-
-    private static ByteBuffer bufferOf(int values) {
-        return ByteBuffer.allocate(Double.BYTES * values).order(ByteOrder.nativeOrder());
+    private long placeOf(int entry, long group) {
+        return entry * groups + group;
     }
 
     /** Another node's disk may do better. */

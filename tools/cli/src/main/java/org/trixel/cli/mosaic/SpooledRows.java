@@ -1,6 +1,7 @@
 package org.trixel.cli.mosaic;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,10 +29,13 @@ final class SpooledRows implements Closeable {
     /** Layer by layer, and row by row. */
     private final long[] starts;
 
+    private final int[] checksums;
+
     SpooledRows(int layers, int rows, int columns) throws IOException {
         this.rows = rows;
         this.columns = columns;
         starts = new long[Math.multiplyExact(layers, rows) + 1];
+        checksums = new int[layers * rows];
         file = FileChannel.open(
                 Files.createTempFile("trixel-mosaic-", ""),
                 StandardOpenOption.READ,
@@ -56,6 +60,7 @@ final class SpooledRows implements Closeable {
                     }
                     byte[] packed = Zstd.compress(plain.array(), 1);
                     out.write(packed);
+                    checksums[written] = Hashing.crc32c().hashBytes(packed).asInt();
                     starts[written + 1] = starts[written] + packed.length;
                 }
                 source.recycle(band);
@@ -67,6 +72,9 @@ final class SpooledRows implements Closeable {
         int place = layer * rows + row;
         byte[] packed = Channels.newInputStream(file.position(starts[place]))
                 .readNBytes((int) (starts[place + 1] - starts[place]));
+        if (Hashing.crc32c().hashBytes(packed).asInt() != checksums[place]) {
+            throw new IOException("the scratch file does not match its checksum");
+        }
         return ByteBuffer.wrap(Zstd.decompress(packed, columns * Double.BYTES)).asDoubleBuffer();
     }
 

@@ -277,9 +277,8 @@ public final class PieceFetcher {
                 (network.isAtThisSite(node) ? bytesWithinSite : bytesCrossSite)
                         .addAndGet(copy.getPiece().size());
             }
-            copied.incrementAndGet();
             if (bytes.addAndGet(copy.getPiece().size()) >= CopyWindow.BYTES_PER_SYNC) {
-                pieces.put(unsynced);
+                store(unsynced);
                 unsynced.clear();
                 bytes.set(0);
             }
@@ -290,7 +289,12 @@ public final class PieceFetcher {
                 request.build(),
                 window.repliesAhead(),
                 reply -> reply.getPiecesList().forEach(receive));
-        pieces.put(unsynced);
+        store(unsynced);
+    }
+
+    private void store(Map<PieceKey, byte[]> copies) {
+        pieces.put(copies);
+        copied.addAndGet(copies.size());
     }
 
     /**
