@@ -97,3 +97,19 @@ def _mounted(image, folder):
     with subprocess.Popen(["sh", "-c", script, image, folder], start_new_session=True, **pipes):
         (folder / "lost+found").rmdir()
         yield
+
+
+@contextlib.contextmanager
+def disk_that_loses_power(folder):
+    """Yields a function that covers the folder with a copy of just what has reached its device."""
+    _require("mkfs.ext4")
+    folder.mkdir()
+    image, kept = folder.with_suffix(".img"), folder.with_suffix(".kept")
+    with _mounted(image, folder), contextlib.ExitStack() as mounts:
+
+        def lose_power():
+            subprocess.run(["cp", "--sparse=always", image, kept], check=True)
+            subprocess.run(["mount", "-o", "loop", kept, folder], check=True)
+            mounts.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+
+        yield lose_power
