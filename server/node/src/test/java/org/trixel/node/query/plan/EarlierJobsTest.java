@@ -35,7 +35,7 @@ class EarlierJobsTest {
                             "{'type': 'Polygon', 'coordinates': [[[40, 0], [280, 0], [280, 20]]]}".replace('\'', '"'))
                     .build();
             assertThat(plans.ofReference(record).record()).isEqualTo(record);
-            assertThatThrownBy(() -> plans.check(record, OptionalLong.empty(), _ -> {}, Duration.ZERO))
+            assertThatThrownBy(() -> plans.check(record, OptionalLong.empty(), _ -> {}, Duration.ofMinutes(1)))
                     .hasMessageContaining("either way round");
         }
     }
