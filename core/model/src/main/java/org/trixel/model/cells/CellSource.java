@@ -2,9 +2,13 @@ package org.trixel.model.cells;
 
 import java.util.List;
 import java.util.Optional;
+<<<<<<< HEAD
 import java.util.function.Supplier;
 import org.trixel.model.dataset.Description;
+=======
+>>>>>>> series
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -35,7 +39,7 @@ public interface CellSource extends AutoCloseable {
     }
 
     /** What its file says of itself. Without that, its units replace any. */
-    default Optional<Description> description() {
+    default Optional<FileDescription> description() {
         return Optional.empty();
     }
 

@@ -21,8 +21,8 @@ import org.trixel.formats.read.reading.ShippedReading;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 
@@ -44,7 +44,7 @@ public final class CfFile {
     private final List<Integer> stored;
 
     private final Experiment experiment;
-    private final Description description;
+    private final FileDescription description;
     private final String timeSource;
     private final Schema schema;
     private final LayerReaders layers;
@@ -84,7 +84,9 @@ public final class CfFile {
         PackingChoice packing = PackingChoice.of(draft.settled());
         List<FileArray> arrays = RaggedArrays.unfold(
                 ForeignCoordinates.restate(FileMethods.restate(
-                        LostLetters.namedAsStored(ProductAttributes.restate(file, packing, cache), variables), file)),
+                        FormerNames.namedAsStored(
+                                ProductAttributes.restate(file, packing, cache), isSample ? List.of() : variables),
+                        file)),
                 variables,
                 cache);
         var directory = new ArrayDirectory(ProjectedPositions.addTo(
@@ -206,7 +208,7 @@ public final class CfFile {
         return experiment;
     }
 
-    public Description description() {
+    public FileDescription description() {
         return description;
     }
 
