@@ -8,7 +8,7 @@ groups:
         expr: clamp_min(scalar(max(trixel_catalog_applied_index offset 1m)) - trixel_catalog_applied_index, 0)
 
       - alert: TrixelCatalogUnavailable
-        expr: sum(trixel_catalog_is_leader) == 0
+        expr: absent(trixel_catalog_is_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

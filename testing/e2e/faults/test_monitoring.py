@@ -70,6 +70,8 @@ def assert_rules_and_guide_fit(metrics):
     served = {sample.name for sample in metrics.samples} | {"trixel_scrub_age_seconds"}
     rules = yaml.safe_load((REPOSITORY / "deploy/alerts.yml").read_text())["groups"][0]["rules"]
     assert {name for rule in rules for name in re.findall(r"(?<!:)\b(?:trixel|process)_\w+", rule["expr"])} <= served
+    # A dead federation has no series, and only `absent` is true of none.
+    assert any(rule["expr"].startswith("absent(") and rule["labels"]["severity"] == "critical" for rule in rules)
     ours = {re.sub("_(bucket|count|sum)$", "", name) for name in served if name.startswith("trixel_")}
     assert set(re.findall(r"`(trixel_\w+)`", (REPOSITORY / "docs/monitoring.md").read_text())) == ours
 

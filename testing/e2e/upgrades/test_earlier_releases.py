@@ -46,6 +46,8 @@ def move_here(folder):
     own = range(32_000 + worker, 32_768, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")))
     free = filter(is_free, SystemRandom().sample(own, len(own)))
     ports = {b"%d" % member[port]: b"%d" % next(free) for member in members for port in ("port", "raftPort")}
+    for config in folder.glob("config/*.yaml"):
+        ports |= {port: b"%d" % next(free) for port in re.findall(rb"http_port: (\d+)", config.read_bytes())}
 
     def with_free_ports(text):
         return re.sub(rb"(?<=[ :])\d{5}", lambda port: ports.get(port[0], port[0]), text)

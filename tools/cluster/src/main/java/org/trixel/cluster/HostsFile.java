@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.FormatMethod;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -65,7 +66,9 @@ public final class HostsFile {
         try {
             HostAndPort address = HostAndPort.fromString(text).withDefaultPort(defaultPort);
             String host = address.getHost();
-            boolean isName = host.matches("[\\w.-]+") && !host.matches("[\\d.]+");
+            boolean isName = host.matches("[\\w.-]+")
+                    && !host.matches("[\\d.]+")
+                    && URI.create("//" + host).getHost() != null;
             if ((isName || InetAddresses.isInetAddress(host)) && address.getPort() > 0 && address.getPort() < 0xffff) {
                 return address;
             }
@@ -74,7 +77,7 @@ public final class HostsFile {
         }
         throw new TrixelException(
                 ErrorCode.BAD_ARGUMENT,
-                "A node cannot be at '%s'. Give a host's name or address, and a port from 1 to 65534, either as in "
+                "A node cannot be at '%s'. Give a host's name or address (a name has only letters, digits, dots and hyphens), and a port from 1 to 65534, either as in "
                         + "10.1.0.7:7400 or with --port.",
                 text);
     }

@@ -46,6 +46,10 @@ class HostsFileTest {
             oslo a:b > --port
             oslo 127.0.0.256 > name or address
             oslo https://a > name or address
+            oslo store_4 > hyphens
+            oslo store..example > hyphens
+            oslo store-.example > hyphens
+            oslo store.4a > hyphens
             127.0.0.1 oslo > site first
             Our hosts/oslo a > title
             Spring order/site host/oslo a > title

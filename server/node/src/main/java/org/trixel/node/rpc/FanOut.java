@@ -192,8 +192,6 @@ final class FanOut<Q, R> {
 
         HeadsWord(Member head) {
             this.head = head;
-            // One at another site has heads of its own, and most of that site may really be down.
-            isBelieved = !network.isAtThisSite(head);
         }
 
         void add(NodeAnswer answer) {

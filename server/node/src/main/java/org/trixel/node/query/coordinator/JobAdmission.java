@@ -245,15 +245,17 @@ public final class JobAdmission {
     }
 
     /**
-     * Counts the memory that a fetch keeps for as long as its client takes: the result's layout, and the chunks that it
+     * Counts the memory that a fetch keeps for as long as its client takes: the layout if it asks for that, and the chunks that it
      * lists.
      */
-    MemoryPool.Hold holdFetch(JobPlan plan, int listedChunks) {
+    MemoryPool.Hold holdFetch(JobPlan plan, FetchRequest request) {
         return memory.hold(
                 new Object(),
-                BYTES_PER_AXIS_VALUE * plan.job().axisValues()
+                (request.getOmitLayout() ? 0 : BYTES_PER_AXIS_VALUE * plan.job().axisValues())
                         + BYTES_PER_ENTRY * plan.job().entries().size()
-                        + BYTES_PER_LISTED_CHUNK * listedChunks);
+                        + BYTES_PER_LISTED_CHUNK
+                                * (request.getDoneChunksCount()
+                                        + request.getOnly().getIndicesCount()));
     }
 
     /** Encodes the result's axes and entries. The caller must have called {@link #holdFetch}. */

@@ -220,9 +220,7 @@ public final class JobCoordinator {
                     ? admission.confirm(request.getSubmission(), caller, begin)
                     : admission.admitted(new JobId(request.getJob()), caller, wait);
             try (var _ = admission.hold(plan);
-                    var _ = admission.holdFetch(
-                            plan,
-                            request.getDoneChunksCount() + request.getOnly().getIndicesCount())) {
+                    var _ = admission.holdFetch(plan, request)) {
                 if (!ChunkStreams.shareOf(plan).isSmall()) {
                     ifLarge.run();
                 }

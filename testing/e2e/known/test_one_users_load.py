@@ -1,0 +1,63 @@
+"""What one user does leaves a node able to serve the others."""
+
+import contextlib
+import datetime
+import itertools
+import os
+import subprocess
+
+import yaml
+
+from harness.cluster import REPOSITORY, concurrently
+from harness.disks import MIB, SmallDisks
+from harness.known import known_bug, load, promise, running, total_of, within, write_globe
+from harness.users import User
+from harness.wired import Proxy
+
+
+@known_bug("B343")
+def test_a_dataset_of_many_long_saves_can_be_shown(federation, tmp_path, one_jvm):
+    mirror = federation(1, 1, heap="1g", tile_level=0)
+    load(mirror.cluster, "rain", write_globe(tmp_path / "rain.nc", 90))
+    days = [str(datetime.date(2016, 1, 1) + datetime.timedelta(day)) for day in range(91)]
+
+    def save(time):
+        job = yaml.safe_dump(total_of("rain") | {"time": list(time), "group": {"time": "day"}})
+        mirror.cluster.call("run", mirror.write(job + f"# {'雨' * 1000}\n" * 260), save="daily").succeeded()
+
+    concurrently(save, itertools.pairwise(days), threads=1)
+    outcome = mirror.cluster.call("dataset", "show", "daily", timeout="20s")
+    promise(outcome.status == 0, outcome)
+
+
+@known_bug("B345")
+def test_one_users_slow_exports_leave_room_for_anothers(federation, tmp_path):
+    cluster = federation(1, 1, heap="1g").cluster
+    load(cluster, "fine", write_globe(tmp_path / "fine.nc", 0.25, range(12)))
+    port = int(cluster.env()["TRIXEL_URL"].rsplit(":", 1)[1])
+    with contextlib.ExitStack() as stack:
+        line = stack.enter_context(Proxy(("127.0.0.1", 0), ("127.0.0.1", port), reply_bytes_a_second=100_000))
+        env = os.environ | cluster.env() | {"TRIXEL_URL": f"https://127.0.0.1:{line.port}"}
+        for number in range(6):
+            command = [REPOSITORY / "trixel", "export", "fine", "-o", tmp_path / f"slow{number}"]
+            stack.callback(stack.enter_context(subprocess.Popen(command, env=env)).kill)
+        bob = User.add(cluster, "bob", role="read")
+        for number in range(20):
+            outcome = bob.call("export", "fine", "-o", tmp_path / f"bob{number}", timeout="10s")
+            promise(outcome.status == 0, outcome)
+
+
+@known_bug("B346")
+def test_a_stage_leaves_room_for_ingests(federation, tmp_path):
+    mirror = federation(1, 1)
+    cluster, (name,) = mirror.cluster, mirror.cluster.names()
+    maps = total_of("obs") | {"group": {"grid": "obs", "time": "step"}}
+    maps["compute"] = {f"v{number}": f"mean(obs.v) * {number}.1" for number in range(30)}
+    job = mirror.write({"with": {"maps": maps}, "from": "maps", "compute": {"v": "mean(maps.v0)"}})
+    with SmallDisks(cluster) as disks:
+        load(cluster, "obs", write_globe(tmp_path / "obs.nc", 1, range(10)))
+        with running(cluster, "run", job, "-o", tmp_path / "out.csv", "--timeout", "1h") as staged:
+            within(300, lambda: disks.free(name) < disks.SIZE // 4 + 16 * MIB or staged.poll() is not None)
+            for _ in range(10):
+                outcome = cluster.call("ingest", "obs", tmp_path / "obs.nc", timeout="10s")
+                promise(outcome.status == 0, outcome)
