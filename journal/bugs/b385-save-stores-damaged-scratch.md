@@ -4,8 +4,8 @@
 
 **How it showed.** A block of the file read as zeros. The save succeeded, and stored them.
 
-**Cause.** `ResultSpool` had no checksum. Nor had a mosaic's `SpooledRows`.
+**Cause.** `ResultSpool` had no checksum. Nor had a mosaic's `SpooledRows`, or a result file's `EarlyBlocks`.
 
-**Fix.** `CheckedValues` keeps a CRC32C in the heap for each 8 KiB, and `SpooledRows` one for each row.
+**Fix.** `CheckedValues` keeps a CRC32C in the heap for each 8 KiB, `SpooledRows` one for each row, and `EarlyBlocks` one for each block.
 
 **Test.** `CheckedValuesTest`.

@@ -1,9 +1,10 @@
 """Power fails just after a cluster is made, before the kernel has written anything unasked."""
 
+import yaml
+
 from harness.cluster import Cluster, trixel
 from harness.failing_disks import disk_that_loses_power
 from harness.known import load, only_number, total_of, write_globe
-import yaml
 
 
 def test_a_new_cluster_survives_a_loss_of_power(tmp_path):

@@ -41,6 +41,10 @@ public final class DiskPieceStore implements PieceStore {
 
     private final Path folder;
     private final SegmentWriter.Disk disk;
+    /** A rewrite must not run beside a reload of the index, during which live segments look dead. */
+    private final Object upkeep = new Object();
+
+    private volatile boolean isReloadUnfinished;
     private final Closer resources;
     private final FreeSpace freeSpace;
     private final SegmentFiles segments;
@@ -241,13 +245,34 @@ public final class DiskPieceStore implements PieceStore {
 
     private void reclaimSpace(boolean isThorough) {
         try {
-            if (inventory.shouldReload()) {
-                queue.run(inventory::load);
-                announceRebuilt();
+            synchronized (upkeep) {
+                reloadIfDue();
+                rewriter.run(isThorough);
             }
-            rewriter.run(isThorough);
         } catch (IOException e) {
             throw failure("reclaim space from", folder, e);
+        }
+    }
+
+    /** Tries again to load an index that could not be loaded, and throws while that still fails. */
+    public void retryFailedReload() throws IOException {
+        if (isReloadUnfinished) {
+            synchronized (upkeep) {
+                try {
+                    reloadIfDue();
+                } catch (IndexFailure | TrixelException e) {
+                    throw new IOException(e.getMessage(), e);
+                }
+            }
+        }
+    }
+
+    private void reloadIfDue() throws IOException {
+        if (inventory.shouldReload()) {
+            isReloadUnfinished = true;
+            queue.run(inventory::load);
+            isReloadUnfinished = false;
+            announceRebuilt();
         }
     }
 

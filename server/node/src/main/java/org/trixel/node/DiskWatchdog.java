@@ -48,6 +48,7 @@ final class DiskWatchdog implements AutoCloseable {
 
     private final Path folder;
     private final DiskCalls calls;
+    private final DiskCalls.Action storeCheck;
     private final AtomicInteger errorsInARow = new AtomicInteger();
     private List<PeriodicTask> tasks = List.of();
     private Map<DiskCalls.Call, Integer> looks = Map.of();
@@ -55,7 +56,9 @@ final class DiskWatchdog implements AutoCloseable {
     private volatile String lastError = "";
     private volatile Optional<String> fault = Optional.empty();
 
-    DiskWatchdog(Path folder, DiskCalls calls) {
+    /** @param storeCheck is part of each probe, since errors may strike the store's files alone */
+    DiskWatchdog(Path folder, DiskCalls calls, DiskCalls.Action storeCheck) {
+        this.storeCheck = storeCheck;
         this.folder = folder;
         this.calls = calls;
     }
@@ -78,6 +81,7 @@ final class DiskWatchdog implements AutoCloseable {
             FileChannel file = probe == null ? openProbe() : probe;
             calls.run("write", PROBE_BYTES, () -> file.write(ByteBuffer.allocate(PROBE_BYTES), 0));
             calls.run("sync", PROBE_BYTES, () -> file.force(false));
+            storeCheck.run();
             errorsInARow.set(0);
         } catch (IOException e) {
             // When the fault passes, as when a volume is mounted again, what was opened before it may go on failing.

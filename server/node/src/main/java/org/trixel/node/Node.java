@@ -33,6 +33,7 @@ import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CarrierThreads;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.wan.WanScheduler;
+import org.trixel.piece.codec.CompressionLibrary;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.security.PrivateFolders;
@@ -74,6 +75,7 @@ public final class Node implements AutoCloseable {
 
     private synchronized void assemble(NodeConfig config, BootstrapPermit permit) throws IOException {
         Member self = config.self();
+        CompressionLibrary.load();
         FolderMigration.run(config.dir(), self.name());
         NodeIdentity.checkOwn(config.dir().resolve(CATALOG_FOLDER), self);
         own(new CarrierThreads(Duration.ofSeconds(1)));
@@ -82,7 +84,7 @@ public final class Node implements AutoCloseable {
         RpcRoutes routes = new RpcRoutes();
 
         DiskPieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
-        DiskWatchdog watchdog = own(new DiskWatchdog(dir, store.calls()).start());
+        DiskWatchdog watchdog = own(new DiskWatchdog(dir, store.calls(), store::retryFailedReload).start());
         Revocations revocations = Revocations.beside(config.credentials());
         Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials(), revocations));
         GrpcNetwork network = own(new GrpcNetwork(

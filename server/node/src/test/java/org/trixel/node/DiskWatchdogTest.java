@@ -26,7 +26,7 @@ class DiskWatchdogTest {
 
     @BeforeEach
     void watch() {
-        watchdog = new DiskWatchdog(folder, calls);
+        watchdog = new DiskWatchdog(folder, calls, () -> {});
     }
 
     @AfterEach
@@ -53,6 +53,15 @@ class DiskWatchdogTest {
         }
         calls.run("sync", 100 << 20, () -> look(10 * MAX_LOOKS));
         assertThat(watchdog.fault()).isEmpty();
+    }
+
+    @Test
+    void aStoreThatKeepsFailingIsAFaultThoughTheProbeWorks() {
+        watchdog = new DiskWatchdog(folder, calls, () -> {
+            throw new IOException("the index");
+        });
+        probe(MAX_ERRORS_IN_A_ROW);
+        assertThat(watchdog.fault().orElseThrow()).contains("the index");
     }
 
     @Test

@@ -1,8 +1,6 @@
 package org.trixel.formats.write;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,11 +8,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.trixel.model.result.ResultBlock;
 
 /** Blocks that cannot be written yet, by their first groups. Those that do not fit in memory wait in scratch files. */
 final class EarlyBlocks {
-    private record Shape(int entries, int groups) {}
+    private record Shape(int entries, int groups, long checksum) {}
 
     private final Path scratch;
     private final Map<Long, double[][]> inMemory = new HashMap<>();
@@ -33,8 +34,8 @@ final class EarlyBlocks {
             bytesFree -= bytesOf(values);
             inMemory.put(block.firstGroup(), values);
         } else {
-            save(block.firstGroup(), values);
-            onDisk.put(block.firstGroup(), new Shape(values.length, values[0].length));
+            long checksum = save(block.firstGroup(), values);
+            onDisk.put(block.firstGroup(), new Shape(values.length, values[0].length, checksum));
         }
     }
 
@@ -54,23 +55,29 @@ final class EarlyBlocks {
         return (values.length + 3L) * 24 + (long) values.length * values[0].length * Double.BYTES;
     }
 
-    private void save(long first, double[][] values) throws IOException {
+    /** Returns the checksum of the file. */
+    private long save(long first, double[][] values) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(values[0].length * Double.BYTES);
-        try (OutputStream file = Files.newOutputStream(fileOf(first))) {
+        try (var file = new CheckedOutputStream(Files.newOutputStream(fileOf(first)), new CRC32C())) {
             for (double[] entry : values) {
                 bytes.asDoubleBuffer().put(entry);
                 file.write(bytes.array());
             }
+            return file.getChecksum().getValue();
         }
     }
 
     private double[][] load(long first, Shape shape) throws IOException {
         double[][] values = new double[shape.entries()][shape.groups()];
-        try (InputStream file = Files.newInputStream(fileOf(first), StandardOpenOption.DELETE_ON_CLOSE)) {
+        try (var file = new CheckedInputStream(
+                Files.newInputStream(fileOf(first), StandardOpenOption.DELETE_ON_CLOSE), new CRC32C())) {
             for (double[] entry : values) {
                 ByteBuffer.wrap(file.readNBytes(shape.groups() * Double.BYTES))
                         .asDoubleBuffer()
                         .get(entry);
+            }
+            if (file.getChecksum().getValue() != shape.checksum()) {
+                throw new IOException("a scratch file does not match its checksum");
             }
         }
         return values;

@@ -136,7 +136,7 @@ public final class CatalogBackup {
 
     private void checkIsOwn(Bootstrap bootstrap) {
         if (bootstrap.getId().isEmpty()
-                || !bootstrap.getFederationList().equals(node.federationText())
+                || !node.isConfiguredLike(bootstrap)
                 || node.pieces().areForeignTo(bootstrap)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "The backup is of another federation. Nothing was changed.");

@@ -143,8 +143,7 @@ final class CatalogBootstrap {
 
     /** Whether a peer knows of a bootstrap, or has a configuration that would prevent one. */
     boolean hasNews(Description answer) {
-        return !answer.getBootstrapId().isEmpty()
-                || !answer.getBootstrap().getFederationList().equals(node.federationText());
+        return !answer.getBootstrapId().isEmpty() || !node.isConfiguredLike(answer.getBootstrap());
     }
 
     /**
@@ -175,7 +174,7 @@ final class CatalogBootstrap {
         StateFormat.check(StateFormat.atFounding(bootstrap));
         List<String> ours = node.federationText();
         List<String> theirs = bootstrap.getFederationList();
-        if (!ours.equals(theirs)) {
+        if (!node.isConfiguredLike(bootstrap)) {
             int line = Arrays.mismatch(ours.toArray(), theirs.toArray());
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
@@ -191,7 +190,7 @@ final class CatalogBootstrap {
         Map<Member, Description> answers = Maps.filterKeys(allAnswers, voters::contains);
         List<Bootstrap> differing = answers.values().stream()
                 .map(Description::getBootstrap)
-                .filter(idea -> !idea.getFederationList().equals(node.federationText()))
+                .filter(idea -> !node.isConfiguredLike(idea))
                 .toList();
         if (2 * differing.size() >= voters.size()) {
             checkFederation(differing.getFirst());

@@ -277,7 +277,21 @@ public final class CatalogNodeContext {
                                                 member.host(),
                                                 member.port(),
                                                 member.raftPort())))
+                .map(CatalogNodeContext::withAsciiDigits)
                 .toList();
+    }
+
+    /** Whether this node's configuration is the one with which that catalog was founded, in whatever locale. */
+    public boolean isConfiguredLike(Bootstrap bootstrap) {
+        return federationText.equals(bootstrap.getFederationList().stream()
+                .map(CatalogNodeContext::withAsciiDigits)
+                .toList());
+    }
+
+    private static String withAsciiDigits(String text) {
+        StringBuilder plain = new StringBuilder();
+        text.codePoints().forEach(c -> plain.appendCodePoint(Character.isDigit(c) ? '0' + Character.digit(c, 10) : c));
+        return plain.toString();
     }
 
     /** See {@link ProposalQueue#submit}. */
