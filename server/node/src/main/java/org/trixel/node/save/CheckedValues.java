@@ -33,7 +33,7 @@ final class CheckedValues {
             file.write(bytes, Double.BYTES * first + bytes.position());
         }
         if (values.length > 0) {
-            byEnd.put(first + values.length, new Run(first, values.length, checksumsOf(bytes.array())));
+            byEnd.put(first + values.length, new Run(first, values.length, checksumsOf(bytes)));
         }
     }
 
@@ -63,7 +63,7 @@ final class CheckedValues {
                 throw new IOException("the scratch file has shrunk");
             }
         }
-        int[] checksums = checksumsOf(bytes.array());
+        int[] checksums = checksumsOf(bytes);
         for (int page = 0; page < checksums.length; page++) {
             if (checksums[page] != run.checksums()[firstPage + page]) {
                 throw new IOException("the scratch file does not match its checksum");
@@ -72,10 +72,10 @@ final class CheckedValues {
         return bytes.flip().asDoubleBuffer().slice(from - start, count);
     }
 
-    private static int[] checksumsOf(byte[] bytes) {
-        return IntStream.iterate(0, at -> at < bytes.length, at -> at + PAGE_BYTES)
+    private static int[] checksumsOf(ByteBuffer bytes) {
+        return IntStream.iterate(0, at -> at < bytes.limit(), at -> at + PAGE_BYTES)
                 .map(at -> Hashing.crc32c()
-                        .hashBytes(bytes, at, Math.min(PAGE_BYTES, bytes.length - at))
+                        .hashBytes(bytes.slice(at, Math.min(PAGE_BYTES, bytes.limit() - at)))
                         .asInt())
                 .toArray();
     }
