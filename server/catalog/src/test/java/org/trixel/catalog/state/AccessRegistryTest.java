@@ -245,6 +245,22 @@ class AccessRegistryTest {
                 ErrorCode.FORBIDDEN, () -> log.append(by("ada", "").setFinishWidening(log.widen(Samples.RAIN.halo()))));
     }
 
+    @Test
+    void aGrantThatComesLateDoesNotLandOnARestoredDataset() {
+        Command.Builder late = grant(Right.READ);
+        log.append(Command.newBuilder()
+                .setDrop(Command.Drop.newBuilder()
+                        .setRequest("drop")
+                        .setName("rain")
+                        .setSeenVersion(log.view.version())));
+        log.append(Command.newBuilder()
+                .setRestore(Command.Restore.newBuilder()
+                        .setRequest("restore")
+                        .setName("rain")
+                        .setSeenVersion(log.view.version())));
+        assertRefused(ErrorCode.WRITE_CONFLICT, () -> log.append(late));
+    }
+
     private static Command.Builder empty(Command.KindCase kind, Command.Builder command) {
         var field = Command.getDescriptor().findFieldByNumber(kind.getNumber());
         command.setField(field, Command.getDefaultInstance().getField(field));

@@ -127,7 +127,7 @@ public final class CatalogStateMachine {
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
             case DROP -> datasets.drop(command.getDrop());
-            case RESTORE -> datasets.restore(command.getRestore());
+            case RESTORE -> datasets.restore(command.getRestore(), rights::noteRestored);
             case NOTE_BACKUP ->
                 command.getNoteBackup().hasTaken()
                         ? RequestIds.once(

@@ -82,7 +82,7 @@ final class DatasetCommands {
     }
 
     /** Undoes a drop, in a version of its own. The versions in between stay without the dataset. */
-    long restore(Command.Restore restore) {
+    long restore(Command.Restore restore, Consumer<DatasetId> onRestored) {
         StoreReader store = transition.store();
         String name = restore.getName();
         Optional<Long> earlier = DropTable.ofRequest(store, name, restore.getRequest());
@@ -114,10 +114,12 @@ final class DatasetCommands {
                                 name,
                                 restore.getDroppedIn(),
                                 Lists.transform(drops, DropRecord::getVersion)));
-        return put(Command.Create.newBuilder()
+        Command.Create restored = Command.Create.newBuilder()
                 .setRequest(restore.getRequest())
                 .setDataset(DropTable.undo(transition, drop, restore.getRequest()))
-                .build());
+                .build();
+        onRestored.accept(DatasetId.parse(drop.getId()));
+        return put(restored);
     }
 
     /**

@@ -1,11 +1,11 @@
 package org.trixel.catalog.state.commands;
 
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.UUID;
 import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobListing;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.RightsTable;
@@ -173,6 +173,13 @@ final class RightsCommands {
         put(created, OwnerRecord.newBuilder().setOwner(author.getUser()));
     }
 
+    /** A change that was asked for before this may have been meant for another dataset of the name. */
+    void noteRestored(DatasetId dataset) {
+        if (derivesRights()) {
+            put(dataset, rights.ownerOf(dataset).toBuilder());
+        }
+    }
+
     private void checkQuota(User user) {
         if (user.hasMaxDatasets()
                 && datasets.byName().size() >= user.getMaxDatasets()
@@ -221,11 +228,12 @@ final class RightsCommands {
         if (!derivesRights() || datasets.byName().containsKey(name)) {
             return datasets.named(name).id();
         }
+        int latest = DropTable.nextGeneration(transition.store(), name) - 1;
         return datasets.byName().values().stream()
                 .flatMap(saved -> new SaveTable(transition.store()).withInputs(saved.id()).stream())
-                .filter(input -> input.name().equals(name)
+                .filter(input -> (input.name().equals(name) && input.generation() == latest)
                         || RightsTable.nameOfDropped(input).equals(name))
-                .max(Comparator.comparingInt(DatasetId::generation))
+                .findFirst()
                 .orElseGet(() -> datasets.named(name).id());
     }
 
