@@ -57,7 +57,10 @@ public final class Census {
         List.of(Archive.values()).forEach(users::create);
         ingest();
         count(STATUS, call -> !isClient(call.from()), users::isFullyReplicatedAndBalanced);
-        count(TALLIES, call -> OF_TALLIES.contains(call.method()), this::startAJobFalsely);
+        // A job that is refused makes no false start. Each try is counted apart, since the bound is for one job.
+        while (!world.tally().containsKey("job begun again after an ingest")) {
+            count(TALLIES, call -> OF_TALLIES.contains(call.method()), this::startAJobFalsely);
+        }
         untap.run();
         record(FAR_PEERS, farPeers.keys());
 
@@ -75,9 +78,7 @@ public final class Census {
     }
 
     private void startAJobFalsely() {
-        while (!world.tally().containsKey("job begun again after an ingest")) {
-            new FalseStart(cluster).between(this::ingest, () -> users.run(Question.draw(world.dice())));
-        }
+        new FalseStart(cluster).between(this::ingest, () -> users.run(Question.draw(world.dice())));
     }
 
     private record Call(Host from, Host to, String method) {}
@@ -96,12 +97,13 @@ public final class Census {
 
     private void record(String what, Multiset<String> byCaller) {
         world.tally()
-                .put(
+                .merge(
                         what,
                         byCaller.entrySet().stream()
                                 .mapToInt(Multiset.Entry::getCount)
                                 .max()
-                                .orElse(0));
+                                .orElse(0),
+                        Math::max);
     }
 
     private static boolean isClient(Host host) {
