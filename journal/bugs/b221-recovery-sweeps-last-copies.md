@@ -8,4 +8,4 @@ Found by an independent check.
 
 **Fix.** A piece whose cells the catalog needs is swept only when its holders show copies that meet the copy rule. One that no holder has is listed as a hinted copy. The recovery waits for later members to join again, and the survey asks every node. Pieces that only a backup needs follow their slots, and a removal waits for that. See [the decision](../decisions/deleting-pieces.md).
 
-**Test.** `PieceSweeperTest.aStrayCopy...`, and `test_a_backup_outlives_compaction_all_its_machines_and_all_its_tokens`.
+**Test.** `PieceSweeperTest.aStrayCopy...`, and `test_a_backup_outlives_compaction_and_every_holder_of_a_tile`.

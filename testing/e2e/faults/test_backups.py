@@ -119,8 +119,8 @@ def compact(cluster):
     cluster.await_full_replication()
 
 
-def test_a_backup_outlives_compaction_all_its_machines_and_all_its_tokens(start_federation):
-    mirror = start_federation(1, 3, no_compaction=True)
+def test_a_backup_outlives_compaction_and_every_holder_of_a_tile(start_federation):
+    mirror = start_federation(1, 4, no_compaction=True)
     cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"
     feed(mirror, 0, 1)
     # This one is not compacted, so its pieces move as any do.
@@ -128,11 +128,11 @@ def test_a_backup_outlives_compaction_all_its_machines_and_all_its_tokens(start_
     still = FEED_JOB | {"from": "still", "compute": {"total": "sum(still.rate)"}}
     cluster.json("backup", "-o", backup)
     compact(cluster)
-    first = cluster.names()
-    later = cluster.add(cluster.sites()[0], count=3)
+    survivor, *first = cluster.names()
+    later = cluster.add(cluster.sites()[0], count=2)
     trixel("cluster", "remove-node", *first, dir=cluster.folder).succeeded()
 
-    wipe_catalogs(cluster, *later)
+    wipe_catalogs(cluster, survivor, *later)
     no_tokens = {"TRIXEL_TOKEN": "", "TRIXEL_OPERATOR_TOKEN": ""}
     recovered = cluster.json("recover", "--folder", cluster.folder, "--from", backup, env=no_tokens)
     assert (recovered["version"], recovered["gone"]) == (kept, [])

@@ -111,7 +111,7 @@ public final class LocalCluster {
         StartupMonitor monitor = new StartupMonitor(this, folder, started);
         Optional<String> obstacle;
         try {
-            obstacle = obstacleToServing(monitor);
+            obstacle = obstacleToServing(monitor, started.size() < names().size());
             if (obstacle.isEmpty()) {
                 monitor.awaitAllReady(nodes(), readyCount);
                 return;
@@ -125,9 +125,11 @@ public final class LocalCluster {
         throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "%s", obstacle.get());
     }
 
-    private Optional<String> obstacleToServing(StartupMonitor monitor) {
+    private Optional<String> obstacleToServing(StartupMonitor monitor, boolean someWereRunning) {
         List<ResumeReply> replies = monitor.resumeAll(nodes());
-        if (replies.stream().noneMatch(ResumeReply::getHoldsPieces)) {
+        // A node says whether it held pieces when it started, which may be long ago.
+        boolean hasServed = someWereRunning && replies.stream().anyMatch(ResumeReply::getReady);
+        if (!hasServed && replies.stream().noneMatch(ResumeReply::getHoldsPieces)) {
             return Optional.empty();
         }
         if (replies.stream().noneMatch(ResumeReply::getHasCatalog)) {
