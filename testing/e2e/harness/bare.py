@@ -22,7 +22,7 @@ def new_id():
 
 def _authoritys_credentials(cluster):
     """A key and its certificate, such as `trixel recover` makes for itself."""
-    words = "req -x509 -newkey rsa:2048 -noenc -keyout - -CA authority.key -CAkey authority.key -subj /CN=(authority)"
+    words = "req -x509 -config /dev/null -newkey rsa:2048 -noenc -keyout - -CA authority.key -subj /CN=(authority)"
     return subprocess.run(
         ["openssl", *words.split()], cwd=cluster.folder / "secrets", check=True, capture_output=True
     ).stdout
