@@ -1,6 +1,9 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +30,7 @@ final class PeriodPieces {
 
     private @Nullable TimeRange ownedTimes;
     private @Nullable PatchSteps lastOwned;
-    private long cells;
+    private final IdentityHashMap<PatchSteps, Long> ownedCells = new IdentityHashMap<>();
 
     /** @param isTimeless whether the dataset is */
     PeriodPieces(TimeRange period, boolean isTimeless) {
@@ -59,7 +62,7 @@ final class PeriodPieces {
     }
 
     private void noteOwned(StagedPatches patches) {
-        cells += (long) patches.group().cells() * patches.steps().entries().size();
+        ownedCells.merge(patches.steps(), (long) patches.group().cells(), Long::sum);
         if (!patches.steps().isGranule() && patches.steps().equals(lastOwned)) {
             return;
         }
@@ -80,9 +83,12 @@ final class PeriodPieces {
     /** @param periods in order of time */
     static Batch toBatch(int number, List<PeriodPieces> periods, Runnable release) {
         SortedMap<Tile, PlannedPiece> pieces = new TreeMap<>();
-        SortedMap<Integer, TimeRange> unitTimes = new TreeMap<>();
+        SortedMap<Integer, UnitExtent> unitTimes = new TreeMap<>();
         Map<Integer, SortedSet<Trixel>> granuleTrixels = new HashMap<>();
+        Map<Integer, Long> unitCells = new HashMap<>();
         for (PeriodPieces ofPeriod : periods) {
+            ofPeriod.ownedCells.forEach((steps, cells) ->
+                    steps.entries().forEach(entry -> unitCells.merge(entry.index(), cells, Long::sum)));
             ofPeriod.pieces.forEach((trixel, piece) -> {
                 pieces.put(new Tile(trixel, ofPeriod.period), piece);
                 piece.stepLists().stream()
@@ -99,26 +105,35 @@ final class PeriodPieces {
                 unitTimes.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 unitTimes.entrySet().stream()
                         .map(unit -> new UnitExtent(
-                                unit.getValue(),
-                                List.copyOf(granuleTrixels.getOrDefault(unit.getKey(), new TreeSet<>()))))
+                                unit.getValue().times(),
+                                List.copyOf(granuleTrixels.getOrDefault(unit.getKey(), new TreeSet<>())),
+                                unit.getValue().detachedBounds()))
                         .toList(),
                 periods.getFirst().isTimeless
                         ? TimeRange.ALWAYS
-                        : unitTimes.values().stream().reduce(TimeRange::span).orElseThrow(),
+                        : unitTimes.values().stream()
+                                .map(UnitExtent::times)
+                                .reduce(TimeRange::span)
+                                .orElseThrow(),
                 periods.stream().flatMap(ofPeriod -> ofPeriod.owned().stream()).toList(),
-                periods.stream().mapToLong(ofPeriod -> ofPeriod.cells).sum(),
+                unitTimes.keySet().stream()
+                        .map(unit -> unitCells.getOrDefault(unit, 0L))
+                        .toList(),
                 release);
     }
 
-    private void addUnitTimesTo(Map<Integer, TimeRange> unitTimes) {
+    private void addUnitTimesTo(Map<Integer, UnitExtent> unitTimes) {
         pieces.values().stream()
                 .flatMap(piece -> piece.stepLists().stream())
                 .distinct()
                 .forEach(steps -> steps.entries()
                         .forEach(entry -> unitTimes.merge(
                                 entry.index(),
-                                entry.unit() instanceof IngestUnit.Step step ? step.span() : granuleTimes.get(steps),
-                                TimeRange::span)));
+                                entry.unit() instanceof IngestUnit.Step step
+                                        ? UnitExtent.ofStep(step.time(), step.bounds(), step.span())
+                                        : new UnitExtent(requireNonNull(granuleTimes.get(steps)), List.of()),
+                                (one, other) -> new UnitExtent(
+                                        one.times().span(other.times()), List.of(), one.detachedBounds()))));
     }
 
     private Optional<OwnedTimes> owned() {

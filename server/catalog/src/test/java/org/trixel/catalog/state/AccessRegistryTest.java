@@ -19,6 +19,7 @@ import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.result.JobId;
+import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.AuditEvent;
 import org.trixel.protocol.v1.RightsChange;
 import org.trixel.protocol.v1.RightsChange.Right;
@@ -244,9 +245,29 @@ class AccessRegistryTest {
                 ErrorCode.FORBIDDEN, () -> log.append(by("ada", "").setFinishWidening(log.widen(Samples.RAIN.halo()))));
     }
 
+    @Test
+    void aGrantThatComesLateDoesNotLandOnARestoredDataset() {
+        Command.Builder late = grant(Right.READ);
+        log.append(Command.newBuilder()
+                .setDrop(Command.Drop.newBuilder()
+                        .setRequest("drop")
+                        .setName("rain")
+                        .setSeenVersion(log.view.version())));
+        log.append(Command.newBuilder()
+                .setRestore(Command.Restore.newBuilder()
+                        .setRequest("restore")
+                        .setName("rain")
+                        .setSeenVersion(log.view.version())));
+        assertRefused(ErrorCode.WRITE_CONFLICT, () -> log.append(late));
+    }
+
     private static Command.Builder empty(Command.KindCase kind, Command.Builder command) {
         var field = Command.getDescriptor().findFieldByNumber(kind.getNumber());
-        return command.setField(field, Command.getDefaultInstance().getField(field));
+        command.setField(field, Command.getDefaultInstance().getField(field));
+        if (command.hasCreate()) {
+            command.getCreateBuilder().setDataset(DatasetWire.encode(Samples.RAIN));
+        }
+        return command;
     }
 
     private List<String> actions() {

@@ -185,6 +185,7 @@ final class CommitCommands {
             put(batch.setSerial(serial()).setVersion(version).build());
             new HintedCopyCommands(transition).index(batch);
         }
+        keepDescriptions(manifest);
         ManifestUnits units = new ManifestUnits(manifest, dataset.id(), serial());
         for (int unit = 0; unit < units.count(); unit++) {
             StoreKey key = units.keyOf(unit);
@@ -196,6 +197,12 @@ final class CommitCommands {
             transition.pendingWrites().put(key, units.recordOf(unit, version));
         }
         countIngested(units.count(), version);
+    }
+
+    void keepDescriptions(IngestManifest manifest) {
+        StoreKey prefix = CatalogTable.DESCRIPTIONS.key.and(dataset.id());
+        manifest.getDescriptionsList()
+                .forEach(description -> transition.pendingWrites().put(prefix.and(description.getKey()), description));
     }
 
     /** Removes the steps in a saved job's range that its result does not replace. */
@@ -353,11 +360,11 @@ final class CommitCommands {
     private void count(BatchRecord batch, int sign) {
         int live = Collections.frequency(batch.getHiddenAtList(), 0L);
         int all = batch.getUnitsCount();
-        long cells = batch.getOriginsCount() == 0
+        long cells = BatchTable.cellsOf(batch, 0).isEmpty()
                 ? batch.getCells() / all * live + batch.getCells() % all * live / all
                 : IntStream.range(0, all)
                         .filter(place -> batch.getHiddenAt(place) == 0)
-                        .mapToLong(place -> batch.getOrigins(place).getCells())
+                        .mapToLong(place -> BatchTable.cellsOf(batch, place).orElseThrow())
                         .sum();
         totals.setCells(totals.getCells() + sign * cells);
         totals.setBytes(totals.getBytes() + (live > 0 ? sign * batch.getBytes() : 0));

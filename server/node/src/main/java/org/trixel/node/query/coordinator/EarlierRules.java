@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.trixel.job.Job;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.StampRule;
+import org.trixel.job.join.Join;
 import org.trixel.node.query.plan.JobPlan;
 
 /** Warns of a job whose snapshot is from before an upgrade, where that release's rules bear on the answer. */
@@ -12,7 +13,7 @@ final class EarlierRules {
     private EarlierRules() {}
 
     static List<String> warningsFor(JobPlan plan) {
-        if (!plan.job().formats().hasEarlierRules()) {
+        if (!plan.job().formats().isBeforeFormat8()) {
             return List.of();
         }
         return plan.withInputs().stream()
@@ -27,6 +28,22 @@ final class EarlierRules {
     private static Stream<String> differences(JobPlan plan) {
         Job job = plan.job();
         Stream.Builder<String> found = Stream.builder();
+        if (job.regridsLoneColumnBilinearly()) {
+            found.add("bilinear regridding counts each cell of '%s' twice"
+                    .formatted(job.driver().name()));
+        }
+        if (!job.formats().hasEarlierRules()) {
+            if (job.grouping().stamps()
+                            != StampRule.of(
+                                    job.driver(),
+                                    job.joins().stream().map(Join::dataset).toList(),
+                                    job.formulas())
+                    && plan.beginsWithEndStamps()) {
+                found.add("the instants of '%s' count in the period that ends at them"
+                        .formatted(job.driver().name()));
+            }
+            return found.build();
+        }
         if (StampRule.of(job.driver().schema(), job.driverLayers()) != StampRule.AS_STAMPED
                 && plan.beginsWithEndStamps()) {
             found.add("the means and sums of '%s' that are stamped at their end count in the period after it"
