@@ -3,8 +3,8 @@ package org.trixel.model.cells;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.trixel.model.dataset.Description;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -35,7 +35,7 @@ public interface CellSource extends AutoCloseable {
     }
 
     /** What its file says of itself. Without that, its units replace any. */
-    default Optional<Description> description() {
+    default Optional<FileDescription> description() {
         return Optional.empty();
     }
 

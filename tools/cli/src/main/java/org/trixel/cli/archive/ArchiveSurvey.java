@@ -26,7 +26,7 @@ import org.trixel.client.Namesakes;
 import org.trixel.formats.read.FileFingerprint;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Description;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
@@ -61,8 +61,8 @@ final class ArchiveSurvey {
     private final Map<Path, IngestedFiles.Holding> holdings = new ConcurrentHashMap<>();
     private final Map<Path, InspectedFile> headers = new ConcurrentHashMap<>();
     private final Map<Path, Optional<TimeRange>> granuleTimes = new ConcurrentHashMap<>();
-    private final Map<Path, Description> descriptions = new ConcurrentHashMap<>();
-    private final Interner<Description> alike = Interners.newStrongInterner();
+    private final Map<Path, FileDescription> descriptions = new ConcurrentHashMap<>();
+    private final Interner<FileDescription> alike = Interners.newStrongInterner();
     private final Map<Path, TrixelException> faults = new ConcurrentHashMap<>();
     private final SetMultimap<Path, Long> sent = HashMultimap.create();
 
@@ -219,7 +219,7 @@ final class ArchiveSurvey {
                     + " name. To discard the earlier one, add --replace");
         }
         return Optional.ofNullable(descriptions.get(later.path()))
-                .filter(said -> !said.equals(Description.ofExport(dataset.name())))
+                .filter(said -> !said.equals(FileDescription.ofExport(dataset.name())))
                 .flatMap(said ->
                         Optional.ofNullable(descriptions.get(earlier.path())).map(said::differencesFrom))
                 .filter(places -> !places.isEmpty())
