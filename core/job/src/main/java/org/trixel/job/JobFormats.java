@@ -20,6 +20,11 @@ public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered
         return hasEarlierRules(ofSnapshot);
     }
 
+    /** Whether bilinear regridding counts a zonal mean's cells twice, and some instants move with the means beside them. */
+    public boolean isBeforeFormat8() {
+        return ofSnapshot < 8;
+    }
+
     boolean mayCutSpaceFirst() {
         return ofPartials >= 7;
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.disk.PieceStore;
 import org.trixel.node.admin.AdminServices;
+import org.trixel.node.auth.Permissions;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.export.ExportService;
@@ -47,13 +48,14 @@ public final class NodeServices implements AutoCloseable {
         maintenance = new MaintenanceServices(network, catalog, cpu, heap, data, sweepAfter);
         queries = new QueryServices(network, catalog, cpu, heap, data, limits, results, reuse, maintenance.scanLoad());
 
+        routes.checkCallersAgainBy(new Permissions(catalog)::checkActive);
         data.route(routes);
         maintenance.route(routes);
         queries.route(routes, guard);
         IngestServices ingests =
                 new IngestServices(network, catalog, cpu, heap, data, scratch, maintenance.leaseRenewalPeriod());
         ingests.route(routes);
-        new SaveService(network, catalog, queries.plans(), ingests, scratch).route(routes);
+        new SaveService(network, catalog, queries.plans(), queries::complete, ingests, scratch).route(routes);
         new ExportService(network, catalog, data, heap, limits.resultBytes()).route(routes);
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
     }

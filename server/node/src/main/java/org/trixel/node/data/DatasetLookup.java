@@ -101,7 +101,7 @@ public final class DatasetLookup {
     public DatasetList.Builder describe(Principal caller, DescribeRequest request, Supplier<LostBatches> losses) {
         String nameOrEmpty = request.getDataset();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        if (!request.getMayBeStale() || !catalog.isReady()) {
+        if (!request.getMayBeStale() || nameOrEmpty.isEmpty() || !catalog.isReady()) {
             catalog.sync(timeout);
         }
         long snapshot =
@@ -112,7 +112,7 @@ public final class DatasetLookup {
         }
         if (!nameOrEmpty.isEmpty()) {
             Dataset dataset = require(nameOrEmpty, timeout);
-            permissions.afterCatchingUpIfRefused(() -> permissions.checkRead(caller, dataset.id()));
+            permissions.afterCatchingUpIfRefused(() -> permissions.checkDelivery(caller, dataset.id()));
             checkExisted(dataset, snapshot, request);
             return page.addDatasets(describe(caller, dataset, snapshot, request, losses));
         }

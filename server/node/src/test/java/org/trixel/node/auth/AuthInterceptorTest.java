@@ -119,6 +119,7 @@ class AuthInterceptorTest {
                 .without(new Member("gone", "site", HOST, 2, 2));
         wanScheduler = new WanScheduler(() -> federation, self, Dialer.with(TlsContexts.forPeer(credentials)));
         catalog = new UnreplicatedCatalog(folder.resolve("users"), federation);
+        routes.checkCallersAgainBy(new Permissions(catalog)::checkActive);
         server = new GrpcServer(
                 HOST,
                 self,
@@ -225,6 +226,9 @@ class AuthInterceptorTest {
         if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
             return PEER;
         }
+        if (Set.of("Recover", "RecoverFrom").contains(method.getBareMethodName())) {
+            return AccessRole.AUTHORITY;
+        }
         if (Set.of(
                         "ChangeTag",
                         "ChangeUser",
@@ -233,11 +237,9 @@ class AuthInterceptorTest {
                         "ChangeMembers",
                         "DropDataset",
                         "FinalizeUpgrade",
-                        "Recover",
                         "SplitTiles",
                         "Backup",
                         "ReleaseBackups",
-                        "RecoverFrom",
                         "RestoreDataset")
                 .contains(method.getBareMethodName())) {
             return OPERATOR;
@@ -286,6 +288,17 @@ class AuthInterceptorTest {
         assertThat(methodsThatAdmit(withOperatorToken(token, otherToken))).isEqualTo(methodsFor(CLIENT, WRITER));
         assertThat(methodsThatAdmit(withOperatorToken(operatorToken, operatorToken)))
                 .isEmpty();
+    }
+
+    @Test
+    void theAuthoritysKeyOpensRecoveryAndNothingElse() throws IOException {
+        try (NodeConnection caller = new NodeConnection(
+                "self", HOST, self.port(), Dialer.with(authority.credentialsAs(UserNames.AUTHORITY)), () -> {})) {
+            assertThat(allMethods()
+                            .filter(method -> !refuses(method, caller, ErrorCode.BAD_TOKEN))
+                            .map(MethodDescriptor::getBareMethodName))
+                    .containsExactlyInAnyOrder("Ping", "Recover", "RecoverFrom");
+        }
     }
 
     private static ChannelCredentials withOperatorToken(AccessToken token, AccessToken operatorToken) {

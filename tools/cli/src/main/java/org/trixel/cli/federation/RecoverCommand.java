@@ -9,8 +9,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.client.TrixelClient;
+import org.trixel.cluster.OperatorFolder;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.v1.RecoverFromReply;
 import org.trixel.protocol.v1.RecoverReply;
 import picocli.CommandLine.Command;
@@ -24,6 +27,14 @@ import picocli.CommandLine.Option;
             "It keeps the most advanced log of any node that answers, so first start all that you can."
         })
 public final class RecoverCommand extends ClientCommand {
+    @Option(
+            names = "--folder",
+            paramLabel = "F",
+            required = true,
+            description =
+                    "The folder from `configure`, or a local cluster's --dir. It has the keys; no token is enough.")
+    Path folder;
+
     @Option(
             names = "--lost",
             paramLabel = "NAME",
@@ -75,7 +86,15 @@ public final class RecoverCommand extends ClientCommand {
             List<String> voters,
             boolean usedBackup,
             List<Gone> gone,
-            List<String> warnings) {}
+            List<String> warnings,
+            @Nullable Operator operator) {}
+
+    record Operator(String name, String token) {}
+
+    @Override
+    protected TrixelClient newClient() {
+        return new OperatorFolder(folder).recoveryClient(TrixelClient.urlsFromEnvironment(), timeout());
+    }
 
     @Override
     public void run() {
@@ -96,8 +115,9 @@ public final class RecoverCommand extends ClientCommand {
         if (restored) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Give --from or --restored, not both.");
         }
+        AccessToken token = new OperatorFolder(folder).drawToken();
         RecoverFromReply outcome = request(
-                "Recovering the catalog", (client, _) -> client.backups().recoverFrom(file, lost));
+                "Recovering the catalog", (client, _) -> client.backups().recoverFrom(file, lost, token));
         RecoverReply reply = outcome.getRecovered();
         List<Gone> gone = outcome.getLossesList().stream().map(Gone::of).toList();
         List<String> warnings = new ArrayList<>();
@@ -111,6 +131,15 @@ public final class RecoverCommand extends ClientCommand {
                             + gone.stream().map(Gone::describe).collect(Collectors.joining())
                             + (outcome.getHasMoreLosses() ? "\n  and more" : ""));
         }
+        if (!gone.isEmpty() && !outcome.getUsedBackup()) {
+            warnings.add(
+                    "To go back to the backup instead, stop every node, move its folder 'catalog' away, start it, and repeat this.");
+        }
+        Operator operator = outcome.getOperator().isEmpty()
+                ? null
+                : new Operator(
+                        outcome.getOperator(),
+                        token.withIndex(outcome.getOperatorAddedAt()).text());
         warnings.forEach(terminal()::note);
         terminal()
                 .answer(
@@ -120,8 +149,14 @@ public final class RecoverCommand extends ClientCommand {
                                 reply.getVotersList(),
                                 outcome.getUsedBackup(),
                                 gone,
-                                warnings),
-                        () -> describe(reply));
+                                warnings,
+                                operator),
+                        () -> describe(reply)
+                                + (operator == null ? "" : """
+
+                        Since 'shared' is revoked, the operator '%s' was added. Revoke it once your own token works again.
+                        export TRIXEL_TOKEN=%s\
+                        """.formatted(operator.name(), operator.token())));
     }
 
     private static String describe(RecoverReply reply) {

@@ -147,7 +147,7 @@ public final class CatalogStateMachine {
             case NOTE -> RequestIds.once(transition, command.getNote(), () -> 0);
             case CHANGE_TAG -> TagCommands.change(transition, command.getChangeTag());
             case CANCEL_JOB -> JobCommands.cancel(transition, new JobId(command.getCancelJob()));
-            case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), command.getConfirm());
+            case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), rights.permittedJobs());
             case CHANGE_RETENTION -> VersionHorizon.changeRetention(transition, command.getChangeRetention());
             case COLLECT ->
                 new GarbageCollection(transition).collect(datasets.byName().values());
@@ -161,6 +161,7 @@ public final class CatalogStateMachine {
             case RENEW -> LeaseCommands.renew(transition, command.getRenew());
             case ABORT -> LeaseCommands.abort(transition, command.getAbort());
             case HANDOFF -> new HintedCopyCommands(transition).handoff(command.getHandoff());
+            case STAND_IN -> new HintedCopyCommands(transition).standIn(command.getStandIn());
             case BEGIN -> new TileMapCommands(transition).begin(command.getBegin());
             case SWITCH_OVER -> new TileMapCommands(transition).switchOver(command.getSwitchOver());
             case CANCEL -> new TileMapCommands(transition).cancel(command.getCancel());
