@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -32,8 +31,8 @@ public final class Strays {
     private Strays() {}
 
     /** @param isData spares a look into the files that have been read already */
-    public static SortedSet<Path> among(List<Listed> files, Predicate<Path> isData) {
-        SortedSet<Path> strays = files.stream()
+    public static Set<Path> among(List<Listed> files, Predicate<Path> isData) {
+        Set<Path> strays = files.stream()
                 .map(Listed::path)
                 .filter(path -> !isData.test(path) && !FileReaders.mayHoldData(path))
                 .filter(path -> !DATA_NAME.matcher(path.toString()).matches())
