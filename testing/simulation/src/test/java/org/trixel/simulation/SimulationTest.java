@@ -329,7 +329,18 @@ class SimulationTest {
         outcomes.forEach(outcome -> System.out.printf("%d nodes: %s%n", 3 * outcome.seed(), outcome.tally()));
         assertThat(outcomes).extracting(Outcome::failure).containsOnly("");
         Map<String, Integer> most = Map.of(
-                Census.FAR_PEERS, 12, Census.STATUS, 30, Census.TALLIES, 12, Census.SEARCH, 40, Census.DEAD_SITE, 250);
+                Census.FAR_PEERS,
+                12,
+                Census.STATUS,
+                30,
+                Census.TALLIES,
+                12,
+                Census.RECOUNTS,
+                12,
+                Census.SEARCH,
+                40,
+                Census.DEAD_SITE,
+                250);
         for (Outcome outcome : outcomes) {
             most.forEach((what, bound) -> assertThat(outcome.tally().get(what))
                     .as("%s, among %d nodes", what, 3 * outcome.seed())

@@ -3,6 +3,7 @@ package org.trixel.simulation.scenario;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.common.collect.SetMultimap;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.AskAllRequest;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
@@ -25,6 +27,7 @@ import org.trixel.simulation.world.World;
 public final class Census {
     public static final String STATUS = "calls for a status";
     public static final String TALLIES = "calls for a job's byte counts";
+    public static final String RECOUNTS = "calls to count an ingest's copies again";
     public static final String DEAD_SITE = "pings of a dead site in a minute";
     public static final String SEARCH = "calls of a client whose site is dead";
     public static final String FAR_PEERS = "peers at other sites";
@@ -90,9 +93,20 @@ public final class Census {
                 calls.add(from.name());
             }
         });
+        // The ingest that causes a false start may ask for receipts through the same tree as a tally.
+        Multiset<String> recounts = HashMultiset.create();
+        Runnable untapRecounts = cluster.sockets().tap((from, _, _, message) -> {
+            if (what.equals(TALLIES)
+                    && message instanceof AskAllRequest all
+                    && all.getMethod().endsWith("GiveReceipts")) {
+                recounts.add(from.name());
+            }
+        });
         work.run();
         untap.run();
-        record(what, calls);
+        untapRecounts.run();
+        record(RECOUNTS, recounts);
+        record(what, Multisets.difference(calls, recounts));
     }
 
     private void record(String what, Multiset<String> byCaller) {
