@@ -1,5 +1,7 @@
 """What the catalog says of datasets, at the newest version or at a snapshot."""
 
+import uuid
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -16,6 +18,7 @@ from trixel.query.model import Query
 from trixel.result.header import attributes_of
 from trixel.rpc.failover import Federation
 from trixel.v1.datasets_pb2 import DatasetDescription, DatasetList, DescribeRequest
+from trixel.v1.job_pb2 import Explanation, SubmitRequest
 
 _CALENDARS = {"STANDARD": times.STANDARD, "DAY_360": "360_day", "ALL_LEAP": "all_leap"}
 
@@ -35,7 +38,8 @@ class Description:
         axes = Axes(tuple(grid.latitudes), tuple(grid.longitudes)) if self.geometry == "rectilinear" else None
         has_time = dataset.timing != "TIMELESS"
         space = tuple(grid.grouped_axes) if grid.south_edges else MAP
-        return Shape(_CALENDARS[dataset.calendar], has_time, space, axes, is_swath=self.geometry == "swath")
+        is_swath, is_curvilinear = self.geometry == "swath", self.geometry == "curvilinear"
+        return Shape(_CALENDARS[dataset.calendar], has_time, space, axes, is_swath, is_curvilinear)
 
     @property
     def levels(self) -> dict[str, Level]:
@@ -49,14 +53,26 @@ class Description:
             else None
         )
 
-    def query(self) -> Query:
-        source = Stored(self.name, self.shape, self.box() if self.shape.axes else None)
-        return Query(Cells(source), {name: variable(name, self._levels_of(name)) for name in self._variables})
+    @property
+    def source(self) -> Stored:
+        dataset, box = self.message.dataset, self.box() if self.shape.axes else None
+        return Stored(self.name, self.shape, box, dataset.timing == "BOUNDED", dataset.generation)
 
-    def steps(self) -> np.ndarray[Any, np.dtype[np.int64]]:
-        """In milliseconds. Empty unless they were asked for."""
-        runs = [run.first + run.interval * np.arange(run.count) for run in self.message.coverage.steps]
-        return np.concatenate([np.empty(0, np.int64), *runs])
+    def query(self) -> Query:
+        return Query(Cells(self.source), {name: variable(name, self._levels_of(name)) for name in self._variables})
+
+    def steps(self, read: Collection[str] = ()) -> np.ndarray[Any, np.dtype[np.int64]]:
+        """The stamps; or the times by which a job that reads those variables selects them. Empty unless asked for."""
+        coverage = self.message.coverage
+        runs = coverage.steps if set(read).isdisjoint(coverage.moved_variables) else coverage.moved_steps
+        return np.concatenate(
+            [np.empty(0, np.int64), *(run.first + run.interval * np.arange(run.count) for run in runs)]
+        )
+
+    def step(self, stamp: int) -> tuple[int, int]:
+        moved = self.message.coverage.moved_variables
+        time = int(self.steps(moved)[self.steps() == stamp].min(initial=stamp))
+        return time, 1 + (time if len(moved) == len(self._variables) else stamp)
 
     def row(self) -> dict[str, Any]:
         covered, has_times = self.message.times, self.message.HasField("times")
@@ -124,6 +140,18 @@ class Catalog:
         page = self.page(DescribeRequest(dataset=name, wants_coverage=wants_coverage, wants_steps=wants_steps))
         return Description(page.datasets[0])
 
+    def describe_again(self, source: Stored, **wants: bool) -> Description:
+        return _checked(self.describe(source.name, **wants), source)
+
+    def parse(self, text: str) -> str:
+        def request(millis: int) -> SubmitRequest:
+            user = self.federation.user
+            return SubmitRequest(id=str(uuid.uuid4()), text=text, user=user, timeout_millis=millis, wants_document=True)
+
+        if not (document := self.federation.call("Explain", request, Explanation).document):
+            raise older_release()
+        return document
+
     def rows(self) -> dict[str, dict[str, Any]]:
         """By name, in order. That of a dataset which the user may not read is empty."""
         rows: dict[str, dict[str, Any]] = {}
@@ -147,24 +175,33 @@ class Catalog:
         return page
 
 
+def _checked(description: Description, source: Stored) -> Description:
+    if description.message.dataset.generation != source.generation:
+        raise source.replaced()
+    return description
+
+
 class PinnedCoverage:
     """Answers the compiler of one job. Its first question fixes the snapshot, which the job must then read."""
 
     def __init__(self, catalog: Catalog) -> None:
         self.catalog = catalog
-        self._known: dict[tuple[str, bool], Description] = {}
+        self._known: dict[tuple[str, ...], Description] = {}
 
-    def times(self, dataset: str) -> tuple[int, int] | None:
-        coverage = self._described(dataset, wants_coverage=False).message.coverage
+    def times(self, dataset: Stored) -> tuple[int, int] | None:
+        coverage = self.described(dataset).message.coverage
         return (coverage.job_times.start, coverage.job_times.end) if coverage.HasField("job_times") else None
 
-    def box(self, dataset: str) -> Box | None:
-        return self._described(dataset, wants_coverage=True).box()
+    def box(self, dataset: Stored) -> Box | None:
+        return self.described(dataset, wants_coverage=True).box()
 
-    def _described(self, dataset: str, *, wants_coverage: bool) -> Description:
-        if (dataset, wants_coverage) not in self._known:
-            page = self.catalog.page(DescribeRequest(dataset=dataset, wants_coverage=wants_coverage))
-            self._known[dataset, wants_coverage] = Description(page.datasets[0])
+    def step(self, dataset: Stored, stamp: int) -> tuple[int, int]:
+        return self.described(dataset, wants_steps=True).step(stamp)
+
+    def described(self, dataset: Stored, **wants: Any) -> Description:
+        if (key := (dataset.name, *wants)) not in self._known:
+            page = self.catalog.page(DescribeRequest(dataset=dataset.name, **wants))
+            self._known[key] = Description(page.datasets[0])
             if self.catalog.snapshot is None:
                 self.catalog = replace(self.catalog, snapshot=str(page.snapshot))
-        return self._known[dataset, wants_coverage]
+        return _checked(self._known[key], dataset)

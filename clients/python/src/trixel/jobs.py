@@ -17,7 +17,7 @@ from trixel.progress import ProgressBar
 from trixel.query import compiler
 from trixel.query.model import Query
 from trixel.query.regions import Regions
-from trixel.query.written import WrittenJob, groups_of
+from trixel.query.written import WrittenJob, features_of, groups_of
 from trixel.result.assembly import Assembly, MemoryTable, is_sparse
 from trixel.result.files import result_file
 from trixel.result.labels import labelled
@@ -56,7 +56,7 @@ class _Result:
         if is_sparse(layouts[0]):
             # Its trixels are known only once all of it has been computed.
             return _Result(self._federation, job_id, self._regions).in_memory(MAX_BYTES)
-        return labelled(lazy_dataset(layouts[0], chunking, fetch), job_id, self._regions)
+        return labelled(lazy_dataset(layouts[0], chunking, fetch), job_id, self._regions, Catalog(self._federation))
 
     def _into(self, assembly: Assembly) -> dict[str, Any]:
         with closing(ProgressBar()) as bar:
@@ -74,7 +74,7 @@ class _Result:
         with Assembly(table := MemoryTable(max_bytes)) as assembly:
             report = self._into(assembly)
         _warn(report)
-        return labelled(table.header.decoded(table.values), report["job"], self._regions)
+        return labelled(table.header.decoded(table.values), report["job"], self._regions, Catalog(self._federation))
 
     def in_file(self, path: str | os.PathLike[str]) -> Path:
         with result_file(target := Path(path).expanduser()) as assembly:
@@ -174,13 +174,15 @@ class Submission:
 
     def __init__(self, catalog: Catalog, query: Query) -> None:
         coverage = PinnedCoverage(catalog)
-        self.job = compiler.to_job(query, coverage) | ({} if catalog.may_reuse else {"reuse": False})
+        compiled, generations = compiler.to_job(query, coverage)
+        self.job = compiled | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
         self._request = SubmitRequest(
             id=str(uuid.uuid4()),
             snapshot=coverage.catalog.version,
             snapshot_id=catalog.snapshot,
             user=self._federation.user,
+            generations=generations,
         )
         if (
             isinstance(job := query.frame, WrittenJob)
@@ -191,7 +193,14 @@ class Submission:
             self._request.text, self._request.regions = job.text, job.files[0][1] if job.files else ""
         else:
             self._request.text, self._request.regions = _texts(self.job)
-        self._regions = Regions(self._request.regions) if self._request.regions else None
+        self._query = query
+
+    @property
+    def _regions(self) -> Regions | None:
+        if isinstance(own := self.job.get("group"), dict) and "regions" in own:
+            return features_of([own])
+        has_some = any("regions" in group for group in groups_of(self.job))
+        return level.regions if has_some and (level := self._query.levels().get("region")) else None
 
     def explain(self) -> dict[str, Any]:
         plan = self._federation.call("Explain", self._timed, Explanation)

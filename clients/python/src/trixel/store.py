@@ -70,7 +70,7 @@ class Store:
 
     def query(self, job: Mapping[str, Any] | str | os.PathLike[str]) -> Dataset:
         """The lazy result of any job, given as a dict or as the path of its YAML or JSON."""
-        written = WrittenJob.read(job, self._catalog.describe)
+        written = WrittenJob.read(job, self._catalog)
         return Dataset(self, Query(written, compiler.entries_of(written)))
 
     def ingest(

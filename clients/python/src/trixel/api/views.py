@@ -11,7 +11,7 @@ from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.query import limits
 from trixel.query.area import MICRO
-from trixel.query.expression import Expression, Variable, all_levels
+from trixel.query.expression import Expression, Variable, all_levels, walk
 from trixel.query.formulas import Formulas, plain
 from trixel.query.frames import Cells, Degrees, Reduction, Shape, Source, Stored, Trixels
 from trixel.query.model import Query
@@ -32,10 +32,8 @@ def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
         return xr.Coordinates(found)
     cells, shape = query.on_cells()[0], query.shape
     if isinstance(cells.source, Stored) and shape.has_time and not shape.is_swath:
-        steps = catalog.describe(cells.source.name, wants_steps=True).steps()
-        first, end = (None if limit is None else steps.searchsorted(limit) for limit in (cells.start, cells.end))
         encoding = {"units": "milliseconds since 1970-01-01", "calendar": shape.calendar}
-        found = {"time": ("time", steps[first:end], encoding)} | found
+        found = {"time": ("time", _selected_steps(cells, query, PinnedCoverage(catalog)), encoding)} | found
     if shape.axes:
         south, north, arc = limits.box_of(cells.source, cells.area.bounded(), PinnedCoverage(catalog))
         latitudes, eastward = (
@@ -50,20 +48,33 @@ def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
     return xr.decode_cf(xr.Dataset(coords=found)).coords
 
 
+def _selected_steps(cells: Cells, query: Query, coverage: PinnedCoverage) -> np.ndarray[Any, np.dtype[np.int64]]:
+    assert isinstance(cells.source, Stored)
+    dataset = coverage.described(cells.source, wants_steps=True)
+    if not len(stamps := dataset.steps()):
+        return stamps
+    variables = [node for node in walk(*query.entries.values()) if isinstance(node, Variable)]
+    own = [each for each in variables if not each.join]
+    own = own or [each for each in variables if each.join and each.join.source == cells.source]
+    taken_as = dataset.steps([str(each.content) for each in own] or dataset.message.coverage.moved_variables)
+    start, end = limits.range_of(cells, coverage)
+    return stamps[(start <= taken_as) & (taken_as < end)]
+
+
 def dataset_attributes(catalog: Catalog, query: Query) -> dict[str, Any]:
     if isinstance(query.frame, Cells) and isinstance(query.frame.source, Stored):
-        return catalog.describe(query.frame.source.name, wants_coverage=True).attributes()
+        return catalog.describe_again(query.frame.source, wants_coverage=True).attributes()
     return {}
 
 
 def variable_attributes(catalog: Catalog, query: Query) -> dict[str, dict[str, Any]]:
-    describe = cache(catalog.describe)
+    describe = cache(catalog.describe_again)
 
     def attributes(entry: Expression) -> dict[str, Any]:
         if isinstance(query.frame, Cells) and isinstance(entry, Variable) and isinstance(entry.content, str):
             source = entry.join.source if entry.join else query.frame.source
-            if not entry.join or ("reduce", "count") not in entry.join.options:
-                return describe(_source_name(source)).variable_attributes(entry.content)
+            if isinstance(source, Stored) and not (entry.join and ("reduce", "count") in entry.join.options):
+                return describe(source).variable_attributes(entry.content)
         return {}
 
     return {name: attributes(entry) for name, entry in query.entries.items()}

@@ -1,6 +1,6 @@
 """Selections of latitudes and longitudes, in microdegrees, and the `region` that they give."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import reduce
 from typing import NamedTuple, Self
@@ -51,6 +51,31 @@ class Arc(NamedTuple):
         if len(parts) != 1:
             raise bad_job("The selected longitudes overlap in no single range. Select them once.")
         return parts.pop()
+
+    def completed(self, west: int | None, east: int | None, axes: Axes | None = None) -> "Arc":
+        """A slice of these longitudes, with their own end in place of an omitted one."""
+        if west is not None and east is not None:
+            return Arc.between(west, east)
+        first = self.west if west is None else west if west == -HALF_TURN else self._numbered(west, axes)
+        last = self.east if east is None else east if east in (HALF_TURN, TURN) else self._numbered(east, axes)
+        if first > last:
+            raise bad_job(f"No longitude is selected: {self._described()}. Give both ends of the slice.")
+        return Arc.between(first, last)
+
+    def _numbered(self, longitude: int, axes: Axes | None) -> int:
+        """The same meridian, counted as `west` and `east` are."""
+        if self.west <= longitude <= self.east:
+            return longitude
+        if not self.holds(longitude):
+            return longitude - TURN if self.east <= 0 and longitude >= HALF_TURN else longitude
+        if self.width + (1.5 * self.width / max(1, len(axes.longitudes) - 1) if axes else 1) >= TURN:
+            raise bad_job(
+                f"The globe has no end beside {longitude / MICRO:g}: {self._described()}. Give both ends of the slice."
+            )
+        return self.west + (longitude - self.west) % TURN
+
+    def _described(self) -> str:
+        return f"the longitudes run from {self.west / MICRO:g} to {self.east / MICRO:g}"
 
 
 class Box(NamedTuple):
@@ -109,6 +134,11 @@ class Area:
         if west is not None and east is not None:
             arc = Arc.between(west, east)
             west, east = arc.west, arc.east
+        elif (west, east) != (None, None):
+            earlier = _overlap(Arc().completed(*each) for each in self.longitudes if None not in each)
+            if earlier != Arc():
+                arc = earlier.overlap(earlier.completed(west, east))
+                west, east = arc.west, arc.east
         return replace(self, longitudes=self.longitudes | {(west, east)} - {(None, None)})
 
     def within(self, other: "Area") -> "Area":
@@ -119,13 +149,14 @@ class Area:
         omitted = frozenset({(None, None)})
         return Area(self.latitudes or omitted, self.longitudes or omitted)
 
-    def box(self, coverage: Callable[[], Box]) -> Box:
+    def box(self, coverage: Callable[[], Box], axes: Axes | None) -> Box:
         south = max([-POLE, *(coverage().south if edge is None else edge for edge, _ in self.latitudes)])
         north = min([POLE, *(coverage().north if edge is None else edge for _, edge in self.latitudes)])
         if south > north:
             raise bad_job("No latitude of the dataset lies in the selection.")
-        arcs = [
-            Arc.between(coverage().arc.west if west is None else west, coverage().arc.east if east is None else east)
-            for west, east in self.longitudes
-        ]
-        return Box(south, north, reduce(Arc.overlap, sorted(arcs, key=lambda arc: arc.width), Arc()))
+        arcs = ((coverage().arc if None in each else Arc()).completed(*each, axes) for each in self.longitudes)
+        return Box(south, north, _overlap(arcs))
+
+
+def _overlap(arcs: Iterable[Arc]) -> Arc:
+    return reduce(Arc.overlap, sorted(arcs, key=lambda arc: arc.width), Arc())

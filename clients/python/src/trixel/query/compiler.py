@@ -13,12 +13,15 @@ from trixel.query.formulas import Formulas, counted_once, members, plain, shared
 from trixel.query.frames import Cells, Degrees, Grid, Reduction, Shape, Source, Stage, Stored, Trixels
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
+from trixel.query.parts import Parts
 from trixel.query.regions import Regions
 from trixel.query.written import WrittenJob
 
 
-def to_job(query: Query, coverage: limits.Coverage) -> dict[str, Any]:
-    return _Compiler(coverage).whole_job(as_reduction(query))
+def to_job(query: Query, coverage: limits.Coverage) -> tuple[dict[str, Any], dict[str, int]]:
+    """Also gives the generation of each dataset that the job was written for."""
+    compiler = _Compiler(coverage)
+    return compiler.whole_job(as_reduction(query)), compiler.generations
 
 
 def entries_of(job: WrittenJob) -> dict[str, Expression]:
@@ -27,7 +30,9 @@ def entries_of(job: WrittenJob) -> dict[str, Expression]:
 
 class _Compiler:
     def __init__(self, coverage: limits.Coverage) -> None:
+        self.generations: dict[str, int] = {}
         self._coverage = coverage
+        self._parts = Parts()
         self._datasets: set[str] = set()
         self._names: dict[Stage, str] = {}
         self._variables: dict[Stage, dict[Expression, str]] = {}
@@ -53,10 +58,14 @@ class _Compiler:
     def _source_name(self, source: Source) -> str:
         if isinstance(source, Stored):
             self._datasets.add(source.name)
+            if self.generations.setdefault(source.name, source.generation) != source.generation:
+                raise source.replaced()
             return source.name
         if source not in self._names:
             if isinstance(source.reduction, WrittenJob):
                 self._take_stages(source.reduction.document())
+                for dataset in list(source.reduction.described.values()):
+                    self._source_name(dataset.source)
             name = self._names[source] = unused("_stage", self._with)
             self._with[name], self._variables[source], self._outdated[source] = None, {}, None
         return self._names[source]
@@ -75,11 +84,13 @@ class _Compiler:
     ) -> dict[str, Any]:
         if isinstance(frame, WrittenJob):
             return self._rewritten(frame, entries)
+        frame, entries = self._parts.assign(frame, entries)
         levels = all_levels(*kept, *entries.values(), *(classes.of for classes in frame.classes))
         pooled = [level for level in levels.values() if level not in kept]
         formulas = Formulas(frame.cells.source, levels.values(), self._source_name, self._variable_name)
         masks = shared_masks(entries.values())
-        compute = {name: formulas.write(counted_once(unmasked(each, masks), pooled)) for name, each in entries.items()}
+        compute = {name: formulas.write(unmasked(counted_once(each, pooled), masks)) for name, each in entries.items()}
+        masks += limits.earlier_selections(frame.cells.source, self._coverage)
         where = formulas.write(reduce(partial(call, "and"), masks)) if masks else None
         group = self._group(frame, kept, formulas)
         return _without_empty(

@@ -22,7 +22,7 @@ from trixel.query.expression import (
     rewrite,
     walk,
 )
-from trixel.query.frames import Join, Source
+from trixel.query.frames import SAME_CELL, Join, Source
 
 _COMPARISON, _SIGN, _ATOM = 4, 7, 8
 _PRECEDENCE = {"or": 1, "and": 2, "not": 3, "+": 5, "-": 5, "*": 6, "/": 6, "negative": _SIGN}
@@ -152,7 +152,7 @@ class Formulas:
                 "A job reads one level of a swath at a time. Join the other to it, as in b.match_nearest(a, km=0),"
                 " which is the same cell unless two share a position and a time."
             )
-        return Join(self._driver, (("match", "cell"),))
+        return Join(self._driver, SAME_CELL)
 
     def _written(self, node: Expression) -> tuple[str, int]:
         match node:

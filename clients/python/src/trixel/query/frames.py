@@ -8,7 +8,7 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
-from trixel.errors import bad_job
+from trixel.errors import Refused, bad_job
 from trixel.query.area import HALF_TURN, POLE, Area, Axes, Box
 from trixel.query.expression import Expression, Level
 from trixel.query.regions import Regions
@@ -35,6 +35,7 @@ CYCLES = {
     )
 }
 MAP = ("lat", "lon")
+SAME_CELL = (("match", "cell"),)
 
 
 def public_name(dimension: str) -> str:
@@ -49,30 +50,42 @@ class Shape(NamedTuple):
     space: tuple[str, ...] = MAP
     axes: Axes | None = None
     is_swath: bool = False
+    is_curvilinear: bool = False
 
 
 @dataclass(frozen=True)
 class Stored:
-    """A dataset. It has a `box` if that is the same at every snapshot, as a rectilinear grid's is."""
+    """A dataset. It has a `box` if that is the same at every snapshot, as a rectilinear grid's is.
+
+    `generation` tells it from other datasets that have had its name.
+    """
 
     name: str
     shape: Shape = field(compare=False)
     box: Box | None = field(compare=False, default=None)
+    has_bounds: bool = field(compare=False, default=False)
+    generation: int = 0
+
+    def replaced(self) -> Refused:
+        message = f"Dataset '{self.name}' has been dropped, and another has its name. Take that one from the store."
+        return Refused("UNKNOWN_DATASET", message)
 
 
 @dataclass(frozen=True)
 class Stage:
-    """A reduction read as a dataset. Its variables are known only once the whole job has been compiled."""
+    """A reduction read as a dataset. Its variables are known only once the whole job has been compiled.
+
+    The compiler then sets the other fields, which tell its `Parts` apart. A part reads only those of less `depth`.
+    """
 
     reduction: Reduction | WrittenJob
-    kept: tuple[Level, ...]
+    kept: tuple[Level, ...] = ()
+    pooled: frozenset[Level] = frozenset()
+    depth: int = 0
 
     @property
     def shape(self) -> Shape:
         return self.reduction.shape
-
-    def levels(self) -> tuple[Level, ...]:
-        return self.reduction.levels(self.kept)
 
 
 Source: TypeAlias = Stored | Stage
@@ -97,6 +110,10 @@ class Cells:
 @dataclass(frozen=True)
 class Degrees:
     microdegrees: int
+
+    def axes(self) -> Axes:
+        size = self.microdegrees
+        return Axes(range(size // 2 - POLE, POLE, size), range(size // 2 - HALF_TURN, HALF_TURN, size))
 
 
 @dataclass(frozen=True)
@@ -141,11 +158,10 @@ class Reduction:
     def shape(self) -> Shape:
         shape = Shape(self.cells.source.shape.calendar, self.time is not None and self.time not in CYCLES, ())
         if isinstance(self.space, Grid):
-            shape = shape._replace(space=self.space.source.shape.space, axes=self.space.source.shape.axes)
+            grid = self.space.source.shape
+            shape = shape._replace(space=grid.space, axes=grid.axes, is_curvilinear=grid.is_curvilinear)
         elif isinstance(self.space, Degrees):
-            size = self.space.microdegrees
-            axes = Axes(range(size // 2 - POLE, POLE, size), range(size // 2 - HALF_TURN, HALF_TURN, size))
-            shape = shape._replace(space=MAP, axes=axes)
+            shape = shape._replace(space=MAP, axes=self.space.axes())
         return shape._replace(space=(self.keep,)) if self.keep else shape
 
     def levels(self, kept: tuple[Level, ...]) -> tuple[Level, ...]:
@@ -155,7 +171,7 @@ class Reduction:
         region = [Level("region", range(len(space.labels())), space)] if isinstance(space, Regions) else []
         return (*cycle, *kept, *(classes.level() for classes in self.classes), *region)
 
-    def stage(self, kept: tuple[Level, ...]) -> Stage:
+    def stage(self) -> Stage:
         if isinstance(self.space, Trixels):
             raise bad_job("A result by trixels cannot be reduced, selected or matched again. Group by tx.degrees.")
-        return Stage(self, kept)
+        return Stage(self)

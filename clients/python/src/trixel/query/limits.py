@@ -5,7 +5,8 @@ from typing import Protocol
 
 from trixel import times
 from trixel.errors import bad_job
-from trixel.query.area import HALF_TURN, Area, Box
+from trixel.query.area import HALF_TURN, MICRO, TURN, Area, Box, wrapped
+from trixel.query.expression import Expression, Number, Text, call
 from trixel.query.frames import MAP, Cells, Degrees, Grid, Reduction, Source, Stage, Stored
 from trixel.query.regions import Regions
 from trixel.query.written import WrittenJob
@@ -14,22 +15,25 @@ from trixel.query.written import WrittenJob
 class Coverage(Protocol):
     """What datasets cover at the snapshot of the job that is being compiled."""
 
-    def times(self, dataset: str) -> tuple[int, int] | None: ...
+    def times(self, dataset: Stored) -> tuple[int, int] | None: ...
 
-    def box(self, dataset: str) -> Box | None: ...
+    def box(self, dataset: Stored) -> Box | None: ...
+
+    def step(self, dataset: Stored, stamp: int) -> tuple[int, int]:
+        """The shortest `time` of a job that takes in the step with this stamp."""
 
 
 def time_of(cells: Cells, coverage: Coverage) -> list[str] | None:
     shape = cells.source.shape
     if not shape.has_time or (isinstance(cells.source, Stage) and cells.start is None and cells.end is None):
         return None
-    return [times.iso(time, shape.calendar) for time in _range(cells, coverage)]
+    return [times.iso(time, shape.calendar) for time in range_of(cells, coverage)]
 
 
-def _range(cells: Cells, coverage: Coverage) -> tuple[int, int]:
+def range_of(cells: Cells, coverage: Coverage) -> tuple[int, int]:
     start, end = cells.start, cells.end
     if start is not None and end is not None:
-        return start, end
+        return _instant(cells.source, start, coverage) if end == start + 1 else (start, end)
     first, last = _covered_times(cells.source, coverage)
     # A limit beyond the coverage still gives a job, which scans nothing, and warns of that.
     if start is not None:
@@ -39,18 +43,27 @@ def _range(cells: Cells, coverage: Coverage) -> tuple[int, int]:
     return first, last
 
 
+def _instant(source: Source, stamp: int, coverage: Coverage) -> tuple[int, int]:
+    """It names the step with that stamp, which a job takes as earlier if it is stamped at the end of its bounds."""
+    if isinstance(source, Stored):
+        return coverage.step(source, stamp) if source.has_bounds else (stamp, stamp + 1)
+    if isinstance(source.reduction, Reduction) and source.reduction.time == "step":
+        return _instant(source.reduction.cells.source, stamp, coverage)
+    return stamp, stamp + 1
+
+
 def _midnight(time: int) -> int:
     return time - time % times.DAY
 
 
 def _covered_times(source: Source, coverage: Coverage) -> tuple[int, int]:
     if isinstance(source, Stored):
-        if (covered := coverage.times(source.name)) is None:
+        if (covered := coverage.times(source)) is None:
             raise bad_job(f"Dataset '{source.name}' has no cells at this snapshot. Ingest some, or select a time.")
         return _midnight(covered[0]), covered[1]
     if isinstance(source.reduction, WrittenJob):
         raise bad_job("Give both ends of a slice of the times of store.query.")
-    start, end = _range(source.reduction.cells, coverage)
+    start, end = range_of(source.reduction.cells, coverage)
     # A stage's first step is the start of its first period.
     calendar = source.shape.calendar
     date = times.date_of(start, calendar)
@@ -77,7 +90,25 @@ def region_of(reduction: Reduction, coverage: Coverage) -> dict[str, float] | No
 
 
 def box_of(source: Source, area: Area, coverage: Coverage) -> Box:
-    return area.box(cache(lambda: _covered_box(source, coverage)))
+    return area.box(cache(lambda: _covered_box(source, coverage)), source.shape.axes)
+
+
+def earlier_selections(source: Source, coverage: Coverage) -> list[Expression]:
+    """A curvilinear stage has its whole grid. These conditions leave out the cells that were not selected for it."""
+    if not isinstance(source, Stage) or not source.shape.is_curvilinear:
+        return []
+    if isinstance(reduction := source.reduction, WrittenJob):
+        return _inside(reduction.box())
+    return _inside(box_of(*_picking(reduction), coverage)) + earlier_selections(reduction.cells.source, coverage)
+
+
+def _inside(box: Box) -> list[Expression]:
+    def between(name: str, first: int, last: int) -> Expression:
+        sides = call(">=", Text(name), Number(first / MICRO)), call("<=", Text(name), Number(last / MICRO))
+        return call("and" if first <= last else "or", *sides)
+
+    rows = [between("lat", box.south, box.north)] if Box(box.south, box.north) != Box() else []
+    return rows + ([between("lon", box.arc.west, wrapped(box.arc.east))] if box.arc.width < TURN else [])
 
 
 def _picking(reduction: Reduction) -> tuple[Source, Area]:
@@ -88,7 +119,7 @@ def _picking(reduction: Reduction) -> tuple[Source, Area]:
 
 def _covered_box(source: Source, coverage: Coverage) -> Box:
     if isinstance(source, Stored):
-        return source.box or coverage.box(source.name) or Box()
+        return source.box or coverage.box(source) or Box()
     if not source.shape.space:
         return Box()
     reduction = source.reduction

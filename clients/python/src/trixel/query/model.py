@@ -49,22 +49,16 @@ class Query:
         """The same values as cells: a reduction becomes a stage."""
         if isinstance(self.frame, Cells):
             return self.frame, self
-        stage = self.frame.stage(self.kept())
-        return Cells(stage), self._read_from(stage)
-
-    def _read_from(self, stage: Stage) -> "Query":
-        levels = stage.levels()
-        return Query(Cells(stage), {name: variable(entry, levels) for name, entry in self.entries.items()})
+        cells, levels = Cells(self.frame.stage()), self.frame.levels
+        read = self.map(lambda entry: variable(entry, levels(tuple(open_levels(entry).values()))))
+        return cells, Query(cells, read.entries)
 
 
 def aligned(queries: Sequence[Query]) -> list[Query]:
     """Puts operands on their one frame. A reduction also lies on the cells of its own stage."""
     frame = next((query.frame for query in queries if isinstance(query.frame, Cells)), queries[0].frame)
     if isinstance(frame, Cells) and isinstance(stage := frame.source, Stage):
-        queries = [
-            query._read_from(stage) if query.frame == stage.reduction and {*query.kept()} <= {*stage.kept} else query
-            for query in queries
-        ]
+        queries = [query.on_cells()[1] if query.frame == stage.reduction else query for query in queries]
     if any(query.frame != frame for query in queries):
         raise bad_job(
             "Nothing aligns implicitly: operands must share their dataset, time, region and groups."

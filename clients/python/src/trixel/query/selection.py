@@ -7,12 +7,13 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
+import pandas as pd
 
 from trixel import times
 from trixel.errors import bad_job
-from trixel.query.area import MICRO
+from trixel.query.area import MICRO, wrapped
 from trixel.query.expression import Expression, Level, Number, substitute
-from trixel.query.frames import Cells, public_name
+from trixel.query.frames import Cells, Shape, public_name
 from trixel.query.model import Query
 
 
@@ -28,7 +29,7 @@ def select(query: Query, labels: Mapping[str, Any]) -> Query:
         if name == "time":
             query = replace(query, frame=_select_times(cells, *_limits(name, label)))
         elif name in ("lat", "lon"):
-            low, high = (None if limit is None else _microdegrees(name, limit) for limit in _limits(name, label))
+            low, high = (None if end is None else _microdegrees(name, end, query.shape) for end in _limits(name, label))
             area = cells.area.with_latitudes(low, high) if name == "lat" else cells.area.with_longitudes(low, high)
             query = replace(query, frame=replace(cells, area=area))
         else:
@@ -69,9 +70,14 @@ def _number(name: str, label: Any) -> float:
     return float(label)
 
 
-def _microdegrees(name: str, label: Any) -> int:
-    # A float32 axis was stored as its shortest decimals, so a label that comes from one is read likewise.
-    return round(_number(name, float(str(label)) if isinstance(label, np.float32) else label) * MICRO)
+def _microdegrees(name: str, label: Any, shape: Shape) -> int:
+    """A float32 axis was stored as its shortest decimals, so a label that comes from one is read likewise."""
+    exact = round((degrees := _number(name, label)) * MICRO)
+    if shape.is_swath or shape.is_curvilinear or float(np.float32(degrees)) != degrees:
+        return exact
+    shortest = round(float(str(np.float32(degrees))) * MICRO)
+    centres = () if shape.axes is None else shape.axes.latitudes if name == "lat" else shape.axes.longitudes
+    return shortest if isinstance(label, np.float32) or wrapped(shortest) in centres else exact
 
 
 def _select_levels(query: Query, level: Level, label: Any) -> Query:
@@ -86,11 +92,19 @@ def _select_levels(query: Query, level: Level, label: Any) -> Query:
 
 
 def _values_between(level: Level, first: Any, last: Any) -> list[float]:
-    low, high = sorted(
-        omitted if limit is None else _value_of(level, limit) if level.regions else _number(level.dimension, limit)
-        for limit, omitted in ((first, -math.inf), (last, math.inf))
-    )
-    return [value for value in level.values if low <= value <= high]
+    """As in xarray, a slice runs in the order of the labels."""
+    labels, name = labels_of(level), public_name(level.dimension)
+    ends = (end if end is None or level.regions else _as_stored(_number(name, end), labels) for end in (first, last))
+    try:
+        values = level.values[pd.Index(labels).slice_indexer(*ends)]
+    except (KeyError, TypeError):
+        values = ()
+    if not values:
+        raise bad_job(
+            f"'{name}' has no values from {first!r} to {last!r}. Give a list, or a slice in the order of its"
+            f" labels: {_listed(labels)}."
+        )
+    return list(values)
 
 
 def _narrowed(level: Level, values: list[float]) -> Level:
@@ -101,13 +115,19 @@ def _narrowed(level: Level, values: list[float]) -> Level:
 
 def _value_of(level: Level, label: Any) -> float:
     labels = labels_of(level)
-    if isinstance(label, float) and label not in labels and float(np.float32(label)) in labels:
-        # The file kept its levels as float32.
-        label = float(np.float32(label))
-    if labels.count(label) != 1:
-        listed = ", ".join(map(repr, labels[:40])) + (", ..." if len(labels) > 40 else "")
-        raise bad_job(f"'{public_name(level.dimension)}' has no single value {label!r}. It has: {listed}.")
+    if labels.count(label := _as_stored(label, labels)) != 1:
+        raise bad_job(f"'{public_name(level.dimension)}' has no single value {label!r}. It has: {_listed(labels)}.")
     return float(level.values[labels.index(label)])
+
+
+def _as_stored(label: Any, labels: list[Any]) -> Any:
+    """The file may have kept its levels as float32."""
+    is_rounded = isinstance(label, float) and label not in labels and float(np.float32(label)) in labels
+    return float(np.float32(label)) if is_rounded else label
+
+
+def _listed(labels: list[Any]) -> str:
+    return ", ".join(map(repr, labels[:40])) + (", ..." if len(labels) > 40 else "")
 
 
 def labels_of(level: Level) -> list[Any]:

@@ -1,20 +1,21 @@
-"""A job that the user wrote, as a dict or a file. The nodes check it; it is read here only to serve as a stage."""
+"""A job that the user wrote, as a dict or a file. The nodes parse and check it; here it only serves as a stage."""
 
 import json
 import os
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any, Protocol
 
 import numpy as np
-import yaml
 
 from trixel.errors import bad_job
 from trixel.query import regions
 from trixel.query.area import MICRO, POLE, TURN, Arc, Box
 from trixel.query.expression import Level
-from trixel.query.frames import CYCLES, MAP, Shape, Stage
+from trixel.query.frames import CYCLES, MAP, Degrees, Shape, Stage, Stored
 from trixel.query.regions import Regions
 
 
@@ -26,36 +27,37 @@ class Schema(Protocol):
     def levels(self) -> Mapping[str, Level]: ...
 
 
-class _JobLoader(yaml.BaseLoader):
-    """Keeps scalars as text, as the nodes do. YAML 1.1 would take an entry called `no` for False, and 010 for 8."""
-
-    def construct_mapping(self, node: yaml.MappingNode, deep: bool = False) -> dict[Any, Any]:
-        mapping = super().construct_mapping(node, deep)
-        for key, value in node.value:
-            if key.value == "regions" and isinstance(value, yaml.MappingNode):
-                mapping["regions"] = yaml.safe_load(yaml.serialize(value))
-        return mapping
-
-    def construct_scalar(self, node: yaml.ScalarNode | yaml.MappingNode) -> Any:
-        """Only a number that would be written back the same becomes one."""
-        for kind in (int, float):
-            try:
-                if json.dumps(kind(node.value), allow_nan=False) == node.value:
-                    return kind(node.value)
-            except ValueError:
-                continue
-        return node.value
+class Described(Schema, Protocol):
+    @property
+    def source(self) -> Stored: ...
 
 
-def parse(text: str) -> Any:
-    try:
-        return json.loads(text.removeprefix("\ufeff"))
-    except ValueError:
-        pass
-    try:
-        return yaml.load(text, _JobLoader)
-    except yaml.YAMLError as error:
-        raise bad_job(f"The job is not valid YAML or JSON: {error}") from None
+class Nodes(Protocol):
+    def describe(self, name: str) -> Described: ...
+
+    def parse(self, text: str) -> str:
+        """A job as JSON, with every scalar as the string that was written."""
+
+
+def parse(text: str, nodes: Nodes) -> dict[str, Any]:
+    job: dict[str, Any] = _with_numbers(json.loads(nodes.parse(text)))
+    for group in groups_of(job):
+        if isinstance(source := group.get("regions"), str) and source.lstrip().startswith("{"):
+            group["regions"] = regions.parse(source, "The regions")
+    return job
+
+
+def _with_numbers(value: Any) -> Any:
+    """Only a number that would be written back the same becomes one."""
+    if isinstance(value, dict):
+        return {key: _with_numbers(each) for key, each in value.items()}
+    if isinstance(value, list):
+        return list(map(_with_numbers, value))
+    for kind in (int, float):
+        with suppress(ValueError):
+            if json.dumps(kind(value), allow_nan=False) == value:
+                return kind(value)
+    return value
 
 
 def groups_of(job: Any) -> list[dict[str, Any]]:
@@ -65,63 +67,89 @@ def groups_of(job: Any) -> list[dict[str, Any]]:
     return [part["group"] for part in parts if isinstance(part, dict) and isinstance(part.get("group"), dict)]
 
 
+def features_of(groups: list[dict[str, Any]]) -> Regions | None:
+    """The labelled regions of these groups, if they stand in the job, and all are the same."""
+    found = {
+        None
+        if isinstance(source := group["regions"], str)
+        else regions.regions(source, name=str(group.get("label", "name")))
+        for group in groups
+        if "regions" in group
+    }
+    return found.pop() if len(found) == 1 else None
+
+
 @dataclass(frozen=True)
 class WrittenJob:
-    """`files` has the name and content of each file of regions that the text names."""
+    """`parsed` is the text as JSON. `files` has the name and content of each file of regions that it names.
+
+    `described` has the datasets from which its dimensions have been taken.
+    """
 
     text: str
+    parsed: str
     files: tuple[tuple[str, str], ...]
-    describe: Callable[[str], Schema] = field(compare=False)
+    nodes: Nodes = field(compare=False)
+    described: dict[str, Described] = field(compare=False, default_factory=dict)
 
     @classmethod
-    def read(cls, job: Mapping[str, Any] | str | os.PathLike[str], describe: Callable[[str], Schema]) -> "WrittenJob":
+    def read(cls, job: Mapping[str, Any] | str | os.PathLike[str], nodes: Nodes) -> "WrittenJob":
         if isinstance(job, Mapping):
             text, folder = json.dumps(dict(job), default=_plain), Path()
+            document = json.loads(text)
         else:
             text, folder = regions.read_text(Path(job)), Path(job).expanduser().parent
-        document = parse(text)
-        if not isinstance(document, dict) or not isinstance(document.get("compute"), dict):
+            document = parse(text, nodes)
+        if not isinstance(document.get("compute"), dict):
             raise bad_job("A job needs at least 'from', a dataset, and 'compute', a mapping of names to formulas.")
         names = {group["regions"] for group in groups_of(document) if isinstance(group.get("regions"), str)}
         paths = {name: folder / name if (folder / name).exists() else Path(name) for name in sorted(names)}
-        return cls(text, tuple((name, regions.read_text(path)) for name, path in paths.items()), describe)
+        files = tuple((name, regions.read_text(path)) for name, path in paths.items())
+        return cls(text, json.dumps(document), files, nodes)
 
     def document(self) -> dict[str, Any]:
         """A fresh copy, with the GeoJSON in place of the names of its files."""
-        job: dict[str, Any] = parse(self.text)
+        job: dict[str, Any] = json.loads(self.parsed)
         for group in groups_of(job):
             if isinstance(name := group.get("regions"), str):
                 group["regions"] = regions.parse(dict(self.files)[name], name)
         return job
 
-    def stage(self, kept: tuple[Level, ...]) -> Stage:
-        return Stage(self, kept)
+    def stage(self) -> Stage:
+        return Stage(self)
 
     @property
     def shape(self) -> Shape:
         return self._schema().shape
 
     def box(self) -> Box:
-        """Its `region`."""
+        """Holds the centres of its groups. Those of the outer boxes of `degrees` may lie outside its `region`."""
         try:
             edges = {"south": -90, "north": 90, "west": -180, "east": 180} | self.document().get("region", {})
             south, north, west, east = (round(float(edge) * MICRO) for edge in edges.values())
         except (OverflowError, TypeError, ValueError):
             raise bad_job("The job's region is malformed. Its explain() says how.") from None
-        return Box(south, north - (north < POLE), Arc() if east - west == TURN else Arc.between(west, east - 1))
+        box = Box(south, north - (north < POLE), Arc() if east - west == TURN else Arc.between(west, east - 1))
+        degrees = self._schema().degrees
+        return box.group_centres(degrees.microdegrees) if degrees else box
 
     def levels(self, kept: tuple[Level, ...]) -> tuple[Level, ...]:
         return tuple(self._schema().levels.values())
 
-    def _schema(self) -> Schema:
+    def _schema(self) -> "_Result":
         job = self.document()
 
+        @cache
         def describe(name: str) -> Schema:
-            return _Result(job["with"][name], describe) if name in job.get("with", {}) else self.describe(name)
+            if name in job.get("with", {}):
+                return _Result(job["with"][name], describe)
+            if name not in self.described:
+                self.described[name] = self.nodes.describe(name)
+            return self.described[name]
 
         try:
             return _Result(job, describe)
-        except (AttributeError, KeyError, RecursionError, TypeError, ValueError):
+        except (AttributeError, KeyError, OverflowError, RecursionError, TypeError, ValueError):
             raise bad_job("The job is malformed. Its explain() says how.") from None
 
 
@@ -132,15 +160,36 @@ class _Result:
         self._job, self._describe = job, describe
         group = job.get("group", {})
         time, grid = group.get("time"), group.get("grid")
-        space = describe(grid).shape.space if isinstance(grid, str) else MAP if grid or "degrees" in group else ()
-        calendar = describe(job["from"]).shape.calendar
-        self.shape = Shape(calendar, time not in (None, *CYCLES), (group["keep"],) if "keep" in group else space)
+        self.degrees = Degrees(round(float(group["degrees"]) * MICRO)) if "degrees" in group else None
+        shape = Shape(describe(job["from"]).shape.calendar, time not in (None, *CYCLES), MAP if grid else ())
+        if isinstance(grid, str):
+            shape = describe(grid).shape._replace(calendar=shape.calendar, has_time=shape.has_time)
+        elif self.degrees:
+            shape = shape._replace(space=MAP, axes=self.degrees.axes())
+        self.shape = shape._replace(space=(group["keep"],)) if "keep" in group else shape
         levels = [Level(time, CYCLES[time].values)] if time in CYCLES else []
-        levels += [Level(name, self._labels(name, classes)) for name, classes in group.get("by", {}).items()]
+        levels += [
+            Level(name, self._labels(name, classes), self._kept_regions(classes) if name == "region" else None)
+            for name, classes in group.get("by", {}).items()
+        ]
         if "regions" in group:
-            features = Regions(json.dumps(group["regions"]))
+            features = regions.regions(group["regions"], name=str(group.get("label", "name")))
             levels.append(Level("region", range(len(features.labels())), features))
         self.levels = {level.dimension: level for level in levels}
+
+    def _kept_regions(self, classes: Any) -> Regions | None:
+        """Those of the stages whose `region` is picked by the formula of these classes."""
+        job = self._job
+        key = "region" if classes == "each" else "values" in classes and classes["of"]
+        joined = {alias: join.get("dataset", alias) for alias, join in job.get("join", {}).items()}
+        picked = (
+            self._describe(dataset).levels.get("region")
+            for alias, dataset in ({job["from"]: job["from"]} | joined).items()
+            if job.get("select", {}).get(alias, {}).get("region", "region") == key
+        )
+        found = {level.regions for level in picked if level and level.regions}
+        members = set(self._labels("region", classes))
+        return next((each for each in found if len(found) == 1 and members <= {*range(len(each.labels()))}), None)
 
     def _labels(self, name: str, classes: Any) -> tuple[float, ...] | range:
         if classes == "each":

@@ -4,14 +4,14 @@ import xarray as xr
 
 from trixel.query import written
 from trixel.query.frames import CYCLES
-from trixel.query.regions import Regions, regions
+from trixel.query.regions import Regions
 
 
-def labelled(result: xr.Dataset, job_id: str, file: Regions | None) -> xr.Dataset:
-    """`file` is the regions that were sent beside the job's text, if they are at hand."""
+def labelled(result: xr.Dataset, job_id: str, features: Regions | None, nodes: written.Nodes) -> xr.Dataset:
+    """`features` is what its regions are numbered by, if that is at hand."""
     result.attrs["job_id"] = job_id
     if "region" in result.dims:
-        if features := _regions_of(result.attrs["job"], file):
+        if features := features or _regions_in_job(result, nodes):
             result.attrs["regions"] = features.text
             labels = features.labels()
             result = result.assign_coords(region=[labels[int(index)] for index in result["region"].values])
@@ -21,14 +21,11 @@ def labelled(result: xr.Dataset, job_id: str, file: Regions | None) -> xr.Datase
     return result.rename(names) if names else result
 
 
-def _regions_of(text: str, file: Regions | None) -> Regions | None:
-    """The job's own; or those of its stages, if they agree, since `region` is then a dimension that it has kept."""
-    job = written.parse(text)
-    groups = [job["group"]] if "regions" in job["group"] else written.groups_of(job)
-    found = {
-        source and regions(source, name=str(group.get("label", "name")))
-        for group in groups
-        if "regions" in group
-        for source in [file if isinstance(group["regions"], str) else group["regions"]]
-    }
-    return found.pop() if len(found) == 1 else None
+def _regions_in_job(result: xr.Dataset, nodes: written.Nodes) -> Regions | None:
+    """The job's own; or, if the nodes say that it has kept a stage's, those that all its stages have."""
+    if "coordinates" not in result.attrs["job"]:
+        # No GeoJSON stands in it.
+        return None
+    job = written.parse(result.attrs["job"], nodes)
+    kept = written.groups_of(job) if "region_name" in result.coords else []
+    return written.features_of([job["group"]] if "regions" in job["group"] else kept)

@@ -1,6 +1,5 @@
 """A NetCDF file that takes a result's groups in any order."""
 
-import threading
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -8,12 +7,13 @@ from typing import Any
 import netCDF4
 import numpy as np
 import xarray as xr
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from trixel.boxes import parts_of
 from trixel.result.header import Header, Values
 
-# The NetCDF library crashes if two threads call it at once, even for different files.
-_LIBRARY = threading.Lock()
+# The NetCDF library crashes if two threads call it at once, even for different files. xarray calls it too.
+_LIBRARY = NETCDF4_PYTHON_LOCK
 
 
 class NetcdfTable:

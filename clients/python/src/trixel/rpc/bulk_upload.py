@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from trixel.errors import Error, Refused, Unavailable
+from trixel.rpc.cut_off import CutOffWatch
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.rpc.node import Node
 from trixel.v1.common_pb2 import Empty
@@ -27,6 +28,7 @@ MAX_PART_STEPS = 1 << 14
 _MAX_PART_VALUES = 2 << 30
 _PARTS_A_LANE = 3
 _MAX_ROUNDS = 5
+_MAX_ATTEMPTS = 3
 _ABORT_SECONDS = 2
 
 
@@ -56,6 +58,17 @@ def divide(steps: NDArray[np.int64], values_of_step: int, lanes: Lanes) -> list[
     return parts
 
 
+class _Advance(IdleTimeout):
+    """A try makes progress once it has sent more than any before it."""
+
+    _most_sent = 0
+
+    def reached(self, count: int) -> None:
+        if count > self._most_sent:
+            self._most_sent = count
+            self.progressed()
+
+
 class BulkUpload:
     """Serves one ingest. A lane that fails is given up, and once none is left, parts go through the listed nodes."""
 
@@ -71,30 +84,44 @@ class BulkUpload:
         self._federation = federation
         self._seconds = seconds or federation.timeout_seconds
         self._names: dict[str, Any] = {
-            "bulk_ingest": str(uuid.uuid4()),
             "dataset": dataset.name,
             "generation": dataset.generation,
             "replace": replace,
         }
-        self._lanes: queue.SimpleQueue[str] = queue.SimpleQueue()
-        for lane in lanes.lanes:
-            self._lanes.put(f"[{lane.host}]:{lane.port}" if ":" in lane.host else f"{lane.host}:{lane.port}")
-        self._width = min(len(lanes.lanes), os.cpu_count() or 1)
+        self._first_lanes = lanes
         self._without_lane = threading.Lock()
         self._has_failed = threading.Event()
 
     def run(self, parts: Sequence[Part]) -> dict[str, Any]:
         """Returns what `trixel ingest --json` would print."""
         stored: dict[int, IngestReply.Stored] = {}
-        try:
-            committed = self._send_and_commit(parts, stored)
-        except BaseException:
-            with suppress(Error):
-                # Otherwise its lease runs out.
-                self._end("AbortParts", PartsRequest(**self._names), _ABORT_SECONDS)
-            raise
+        self._begin(self._first_lanes)
+        for attempt in range(1, _MAX_ATTEMPTS + 1):
+            try:
+                committed = self._send_and_commit(parts, stored)
+                break
+            except BaseException as failure:
+                if not isinstance(failure, Error) or failure.code != "STALE_INGEST" or attempt == _MAX_ATTEMPTS:
+                    with suppress(Error):
+                        # Otherwise its lease runs out.
+                        self._end("AbortParts", PartsRequest(**self._names), _ABORT_SECONDS)
+                    raise
+            # This attempt must be known to be aborted before the next begins, or both could take effect.
+            ended = self._end("AbortParts", PartsRequest(**self._names), self._seconds)
+            if ended.HasField("committed"):
+                committed = ended.committed
+                break
+            self._begin(list_lanes(self._federation))
         counts = {"cells": sum(p.cells for p in stored.values()), "dropped": sum(p.dropped for p in stored.values())}
         return {"version": committed.version, **counts, "replaced": committed.replaced, "out_of_range": 0}
+
+    def _begin(self, lanes: Lanes) -> None:
+        self._names["bulk_ingest"] = str(uuid.uuid4())
+        self._lanes: queue.SimpleQueue[str] = queue.SimpleQueue()
+        for lane in lanes.lanes:
+            self._lanes.put(f"[{lane.host}]:{lane.port}" if ":" in lane.host else f"{lane.host}:{lane.port}")
+        self._width = min(len(lanes.lanes) or 1, os.cpu_count() or 1)
+        self._has_failed.clear()
 
     def _send_and_commit(self, parts: Sequence[Part], stored: dict[int, IngestReply.Stored]) -> IngestReply.Committed:
         to_send = list(range(len(parts)))
@@ -117,19 +144,28 @@ class BulkUpload:
                 lane = self._lanes.get_nowait()
                 try:
                     with closing(Node(lane, self._federation.trust)) as node:
-                        outcome = self._stream(node, part)
+                        outcome = self._stream(node, part, _Advance(self._seconds))
                 except Error as error:
                     self._check()
                     if isinstance(error, Refused):
                         # Its address may lead to another federation from here, so only the listed nodes can refuse.
                         break
+                    if error.code in ("TOO_FEW_COPIES", "CATALOG_UNAVAILABLE"):
+                        # Their site may be cut off, and each further lane would take as long to say so.
+                        self._lanes = queue.SimpleQueue()
                 else:
                     self._lanes.put(lane)
                     return outcome
         with self._without_lane:
-            return self._federation.attempt(lambda node: self._stream(node, part), IdleTimeout(self._seconds))
+            advance = _Advance(self._seconds)
+            return self._federation.attempt(lambda node: self._stream(node, part, advance), advance)
 
-    def _stream(self, node: Node, part: Part) -> IngestReply.Stored:
+    def _stream(self, node: Node, part: Part, advance: _Advance) -> IngestReply.Stored:
+        def check() -> None:
+            self._check()
+            cut_off.check(node)
+
+        cut_off = CutOffWatch(self._federation, advance)
         self._check()
         start = IngestRequest.Start(**self._names, timeout_millis=int(1000 * self._seconds), user=self._federation.user)
         replies: list[IngestReply] = []
@@ -138,14 +174,16 @@ class BulkUpload:
         def requests() -> Iterator[IngestRequest]:
             yield IngestRequest(start=start)
             try:
-                yield from part()
+                for count, request in enumerate(part()):
+                    yield request
+                    advance.reached(count)
                 yield IngestRequest(end=IngestRequest.End())
             except Exception as failure:
                 # Without its end, the node discards the part.
                 failures.append(failure)
 
         try:
-            node.stream("Ingest", requests(), IngestReply, replies.append, self._check)
+            node.stream("Ingest", requests(), IngestReply, replies.append, check)
         except Error:
             if not failures:
                 raise

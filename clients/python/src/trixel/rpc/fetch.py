@@ -8,6 +8,7 @@ from typing import Any, Self
 
 from trixel.errors import Error, Unavailable
 from trixel.result.blocks import groups_in
+from trixel.rpc.cut_off import CutOffWatch
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.rpc.node import Node
 from trixel.rpc.stripes import Stripes
@@ -19,7 +20,6 @@ from trixel.v1.result_pb2 import BlockProto, LayoutProto
 
 # Signs of progress come a second or two late, and a node's own error says more than the client's.
 _GRACE_SECONDS = 5
-_CUT_OFF_CHECK_SECONDS = 3
 _BATCH_VALUES = 1 << 19
 
 
@@ -47,7 +47,7 @@ class Download:
         # The first bounds the search for a node, and only new work restarts it. Any sign of life restarts the second.
         self._advance = IdleTimeout(federation.timeout_seconds)
         self._signs = IdleTimeout(federation.timeout_seconds)
-        self._cut_off_check = IdleTimeout(_CUT_OFF_CHECK_SECONDS)
+        self._cut_off = CutOffWatch(federation, self._advance)
         self._may_have_begun = False
         self._fraction = 0.0
         self._obstacle: Obstacle | None = None
@@ -160,14 +160,12 @@ class Download:
         self._advance.progressed()
 
     def _check(self, node: Node) -> None:
-        obstacle = self._obstacle
-        if obstacle and obstacle.is_data and self._cut_off_check.left() <= 0:
-            if self._federation.is_cut_off(node):
-                # The wait so far was this node's fault, and another is known to do better.
-                self._advance.progressed()
-                raise Unavailable("CATALOG_UNAVAILABLE", f"Node {node.address} is cut off from the others. Try again.")
-            self._cut_off_check.progressed()
+        if self._needs_other_nodes():
+            self._cut_off.check(node)
         self._check_time(node)
+
+    def _needs_other_nodes(self) -> bool:
+        return self._obstacle is not None and self._obstacle.is_data
 
     def _check_time(self, node: Node) -> None:
         obstacle = self._obstacle

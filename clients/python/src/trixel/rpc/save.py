@@ -20,9 +20,24 @@ class Save(Download):
         super().__init__(federation, job.job, on_progress=on_progress)
         self._dataset = dataset
         self._seen_version = job.snapshot
+        self._has_failed_at_storing = False
+
+    def _needs_other_nodes(self) -> bool:
+        return True
+
+    def _try(self, node: Node) -> None:
+        try:
+            super()._try(node)
+        except Error:
+            # Storing tells no fraction, however long it takes. Once, its time is not held against the next node.
+            was_at_work = self._layout is not None and self._signs.left() > 0
+            if was_at_work and not self._has_failed_at_storing:
+                self._has_failed_at_storing = True
+                self._advance.progressed()
+            raise
 
     def _fetch(self, node: Node) -> None:
-        conflicts = IdleTimeout(self._federation.timeout_seconds)
+        conflicts: IdleTimeout | None = None
         while True:
             timed = self._request(node)
             request = SaveRequest(
@@ -36,6 +51,7 @@ class Save(Download):
             try:
                 return node.stream("Save", request, ResultFrame, self._receiver(), lambda: self._check(node))
             except Error as error:
+                conflicts = conflicts or IdleTimeout(self._federation.timeout_seconds)
                 if error.code != "WRITE_CONFLICT" or conflicts.left() <= 0:
                     raise
                 # Only a client that still waits may replace what was saved after it began.

@@ -327,7 +327,7 @@ public final class Job {
 
     public ResultLayout layout(long snapshot) {
         return new ResultLayout(
-                grouping.axes(),
+                RegionNames.axesOf(this),
                 entries().stream().map(new EntryDescriber(this)::describe).toList(),
                 spec.text(),
                 snapshot);

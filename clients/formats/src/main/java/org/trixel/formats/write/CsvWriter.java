@@ -91,8 +91,10 @@ final class CsvWriter implements TableWriter {
                                     .toList()::get);
         }
         table.regionNames().ifPresent(names -> {
-            header.add(ResultDimension.REGION_NAME);
-            labels.set(labels.size() - 1, region -> region + "," + quoted(names.get(region)));
+            int place = table.regionDimension();
+            var numbers = labels.get(place);
+            header.add(place + 1, ResultDimension.REGION_NAME);
+            labels.set(place, region -> numbers.apply(region) + "," + quoted(names.get(region)));
         });
         positions.forEach(each -> header.add(each.name()));
         entries.forEach(entry -> header.add(entry.name()));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import com.google.common.base.Ascii;
@@ -53,6 +54,11 @@ public final class JobTextParser {
             String reason = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
             throw new TrixelException(ErrorCode.BAD_JOB, "The job is not valid YAML or JSON: %s", reason).causedBy(e);
         }
+    }
+
+    /** What {@link #read} makes of a text, for clients that go on from a job. Every scalar is a string. */
+    public static String asJson(String text) {
+        return new ObjectMapper().valueToTree(read(text).toMap()).toString();
     }
 
     /** JSON is nearly YAML, but may be indented with tabs. */

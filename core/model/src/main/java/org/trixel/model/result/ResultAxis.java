@@ -52,8 +52,16 @@ public sealed interface ResultAxis {
         public static final int NOWHERE = Integer.MIN_VALUE;
     }
 
-    /** Groups by value, each with its label: a member of a set, or the lower edge of a bin. */
-    record Values(String name, double[] labels) implements ResultAxis {}
+    /**
+     * Groups by value, each with its label: a member of a set, or the lower edge of a bin.
+     *
+     * @param names if the labels number a stage's regions, the name of each; otherwise none
+     */
+    record Values(String name, double[] labels, List<String> names) implements ResultAxis {
+        public Values(String name, double[] labels) {
+            this(name, labels, List.of());
+        }
+    }
 
     /** Its values are known only at the end: the ids that any {@link ResultBlock.Sparse} block names, ascending. */
     record Trixels(int level) implements ResultAxis {}

@@ -140,9 +140,19 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
         if (isTaken(ResultDimension.REGION_NAME)) {
             return Optional.empty();
         }
-        return regions()
-                .map(ResultAxis.Regions::names)
-                .filter(names -> names.stream().anyMatch(name -> !name.isEmpty()));
+        return layout.axes().stream()
+                .map(axis -> switch (axis) {
+                    case ResultAxis.Regions regions -> regions.names();
+                    case ResultAxis.Values values -> values.names();
+                    default -> List.<String>of();
+                })
+                .filter(names -> names.stream().anyMatch(name -> !name.isEmpty()))
+                .findFirst();
+    }
+
+    /** Which of the dimensions the {@link #regionNames} lie along. */
+    public int regionDimension() {
+        return dimensions.stream().map(ResultDimension::name).toList().indexOf(ResultDimension.REGION);
     }
 
     private Optional<ResultAxis.Regions> regions() {

@@ -19,6 +19,7 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Cadence;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
@@ -127,7 +128,9 @@ final class DatasetCoverage {
 
     private DatasetDescription survey(Dataset dataset, Key key) {
         Schema schema = dataset.schema();
-        DatasetSurvey all = new DatasetSurvey(catalog.view(), dataset, key.snapshot()).over(TimeRange.ALWAYS);
+        List<String> moved = key.hasSteps() ? movedVariables(schema, key.snapshot()) : List.of();
+        MovedSteps moves = new MovedSteps(moved.isEmpty() ? StampRule.AS_STAMPED : StampRule.ofStatistics(schema.calendar()));
+        DatasetSurvey all = new DatasetSurvey(catalog.view(), dataset, key.snapshot(), moves::add).over(TimeRange.ALWAYS);
         long[] units = all.takeUnits();
         DatasetDescription.Builder found = DatasetDescription.newBuilder()
                 .setUnits(units.length)
@@ -140,7 +143,8 @@ final class DatasetCoverage {
             if (!(schema.geometry() instanceof Geometry.Swath)) {
                 Cadence.of(units, schema.calendar()).ifPresent(cadence -> addGaps(coverage, cadence, units));
                 if (key.hasSteps()) {
-                    addRuns(coverage, units);
+                    addRuns(coverage::addStepsBuilder, units);
+                    moves.timesOf(units).ifPresent(times -> addRuns(coverage.addAllMovedVariables(moved)::addMovedStepsBuilder, times));
                 }
             }
         }
@@ -154,15 +158,10 @@ final class DatasetCoverage {
 
     /** Jobs take some steps as a millisecond before their stamps, depending on which variables they read. */
     private void addTimes(DatasetDescription.Builder description, Schema schema, DatasetSurvey survey, long snapshot) {
-        boolean mayMove = !JobFormats.hasEarlierRules(catalog.view().formatOf(snapshot));
         TimeRange stamps = span(survey);
-        List<Boolean> moves = schema.variables().stream()
-                .map(variable -> mayMove && schema.isStatistic(variable))
-                .toList();
-        boolean firstMayMove =
-                moves.contains(true) && isStampedAtEnd(survey.first().orElseThrow(), schema);
-        boolean lastMustMove =
-                !moves.contains(false) && isStampedAtEnd(survey.last().orElseThrow(), schema);
+        int moved = movedVariables(schema, snapshot).size();
+        boolean firstMayMove = moved > 0 && isStampedAtEnd(survey.first().orElseThrow());
+        boolean lastMustMove = moved == schema.variables().size() && isStampedAtEnd(survey.last().orElseThrow());
         description
                 .setTimes(ModelWire.encode(stamps))
                 .getCoverageBuilder()
@@ -175,9 +174,15 @@ final class DatasetCoverage {
                         stamps.end() - (lastMustMove ? 1 : 0))));
     }
 
-    private static boolean isStampedAtEnd(StoredBatch.Unit step, Schema schema) {
-        return schema.timing() == Schema.Timing.BOUNDED
-                && step.asStep().filter(IngestUnit.Step::isStampedAtEnd).isPresent();
+    private List<String> movedVariables(Schema schema, long snapshot) {
+        if (schema.timing() != Schema.Timing.BOUNDED || JobFormats.hasEarlierRules(catalog.view().formatOf(snapshot))) {
+            return List.of();
+        }
+        return schema.variables().stream().filter(schema::isStatistic).map(Variable::name).toList();
+    }
+
+    private static boolean isStampedAtEnd(StoredBatch.Unit step) {
+        return step.asStep().filter(IngestUnit.Step::isStampedAtEnd).isPresent();
     }
 
     private static void addGaps(CoverageProto.Builder coverage, Cadence cadence, long[] steps) {
@@ -192,14 +197,14 @@ final class DatasetCoverage {
         }
     }
 
-    private static void addRuns(CoverageProto.Builder coverage, long[] steps) {
+    private static void addRuns(Supplier<CoverageProto.Run.Builder> newRun, long[] steps) {
         for (int first = 0, end; first < steps.length; first = end) {
             long interval = first + 1 < steps.length ? steps[first + 1] - steps[first] : 0;
             end = first + 1;
             while (end < steps.length && steps[end] - steps[end - 1] == interval) {
                 end++;
             }
-            coverage.addStepsBuilder()
+            newRun.get()
                     .setFirst(steps[first])
                     .setInterval(interval)
                     .setCount(end - first);

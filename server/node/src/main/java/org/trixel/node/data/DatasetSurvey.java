@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class DatasetSurvey {
     private final CatalogView catalog;
     private final Dataset dataset;
     private final long snapshot;
+    private final Consumer<StoredBatch.Unit> onUnit;
 
     /** Steps, or the hashes of granules' names. A unit may be spread over several batches. */
     private final LongStream.Builder units = LongStream.builder();
@@ -37,6 +39,12 @@ final class DatasetSurvey {
     private long bytes;
 
     DatasetSurvey(CatalogView catalog, Dataset dataset, long snapshot) {
+        this(catalog, dataset, snapshot, _ -> {});
+    }
+
+    /** @param onUnit is told of each unit, once for each batch that has some of it */
+    DatasetSurvey(CatalogView catalog, Dataset dataset, long snapshot, Consumer<StoredBatch.Unit> onUnit) {
+        this.onUnit = onUnit;
         this.catalog = catalog;
         this.dataset = dataset;
         this.snapshot = snapshot;
@@ -73,6 +81,7 @@ final class DatasetSurvey {
         }
         for (StoredBatch.Unit unit : visible) {
             units.add(unit.key());
+            onUnit.accept(unit);
             cells += unit.cells();
         }
         bytes += batch.bytes();

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.trixel.catalog.Catalog;
+import org.trixel.job.text.JobTextParser;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -81,7 +82,7 @@ public final class JobAdmission {
         OptionalLong snapshot = askedSnapshot(request, timeout);
         // A repeat keeps the first confirmation, whatever has been dropped or has expired since.
         while (!plans.isConfirmed(new JobId(request.getId()))) {
-            JobPlanner.Checked checked = plans.check(record(request), snapshot, caller::checkRead, timeout);
+            JobPlanner.Checked checked = plans.check(record(request), snapshot, datasetCheck(request, caller), timeout);
             JobRecord record = checked.record();
             try (var _ = plans.hold(checked)) {
                 checkSnapshotId(request, checked);
@@ -111,6 +112,19 @@ public final class JobAdmission {
         JobLog.confirmed(plan.record());
         caller.admitted(plan.record());
         return plan;
+    }
+
+    /** A client may have written a dataset's box and levels into the job, which would read only a part of another. */
+    private static Consumer<DatasetId> datasetCheck(SubmitRequest request, JobCaller caller) {
+        return dataset -> {
+            caller.checkRead(dataset);
+            if (request.getGenerationsOrDefault(dataset.name(), dataset.generation()) != dataset.generation()) {
+                throw new TrixelException(
+                        ErrorCode.UNKNOWN_DATASET,
+                        "Dataset '%s' has been dropped, and another has its name. Take that one from the store.",
+                        dataset.name());
+            }
+        };
     }
 
     /** A detached job that is in the log is listed, and is computed when anyone asks for its state. */
@@ -280,10 +294,14 @@ public final class JobAdmission {
     }
 
     Explanation explain(SubmitRequest request, JobCaller caller) {
+        if (request.getWantsDocument()) {
+            String document = memory.parse(request.getUser(), request.getSerializedSize(), () -> JobTextParser.asJson(request.getText()));
+            return Explanation.newBuilder().setDocument(document).build();
+        }
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
         OptionalLong snapshot = askedSnapshot(request, timeout);
-        JobPlanner.Checked checked = plans.check(record(request), snapshot, caller::checkRead, timeout);
+        JobPlanner.Checked checked = plans.check(record(request), snapshot, datasetCheck(request, caller), timeout);
         checkSnapshotId(request, checked);
         catalog.retention().check(checked.record());
         try (var _ = plans.hold(checked)) {

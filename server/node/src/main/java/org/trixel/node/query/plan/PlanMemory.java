@@ -36,7 +36,7 @@ public final class PlanMemory {
         this.aheadPlans = MemoryPool.newQuota(memory.plans().capacity() / 16);
     }
 
-    <T> T parse(String user, int recordBytes, Supplier<T> parser) {
+    public <T> T parse(String user, int recordBytes, Supplier<T> parser) {
         Supplier<T> scheduled = () -> parseInTurn(user, recordBytes, parser);
         return recordBytes <= MAX_INLINE_BYTES ? InlineAttempt.orElse(parser, scheduled) : scheduled.get();
     }
