@@ -286,7 +286,9 @@ public final class IngestPipeline implements AutoCloseable {
                                 || batch.unitExtents().stream()
                                         .anyMatch(extent ->
                                                 extent.detachedBounds().isPresent()))
-                        && (schema.geometry() instanceof Geometry.Swath || schema.timing() == Schema.Timing.BOUNDED)
+                        && (schema.geometry() instanceof Geometry.Swath
+                                || schema.timing() == Schema.Timing.BOUNDED
+                                || batch.hasUnequalUnits())
                 ? batch.unitExtents()
                 : List.of();
     }
