@@ -150,9 +150,7 @@ def test_a_written_job_is_a_stage_too(store, data):
 def test_regions_keep_their_labels_through_a_stage(store):
     daily = store["rain"].rate.groupby(tx.regions(BASINS), time="1D").mean()
     for pick in ({}, {"region": ["=Rhône"]}):
-        xr.testing.assert_equal(
-            daily.sel(pick).max("time").compute(), daily.compute().sel(pick).max("time").reset_coords(drop=True)
-        )
+        xr.testing.assert_equal(daily.sel(pick).max("time").compute(), daily.compute().sel(pick).max("time"))
 
 
 def test_regridding_to_a_grid_and_to_points(store, data):

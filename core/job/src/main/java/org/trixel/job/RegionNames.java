@@ -20,7 +20,8 @@ final class RegionNames {
 
     static List<ResultAxis> axesOf(Job job) {
         return job.grouping().axes().stream()
-                .map(axis -> axis instanceof ResultAxis.Values values && values.name().equals(REGION)
+                .map(axis -> axis instanceof ResultAxis.Values values
+                                && values.name().equals(REGION)
                         ? new RegionNames().named(values, job)
                         : axis)
                 .toList();

@@ -160,7 +160,10 @@ public final class ResultWire {
             case ResultAxis.Regions regions ->
                 message.getRegionsBuilder().addAllNames(regions.names()).setSha256(regions.sha256());
             case ResultAxis.Values values ->
-                message.getValuesBuilder().setName(values.name()).addAllLabels(Doubles.asList(values.labels())).addAllNames(values.names());
+                message.getValuesBuilder()
+                        .setName(values.name())
+                        .addAllLabels(Doubles.asList(values.labels()))
+                        .addAllNames(values.names());
             case ResultAxis.Curvilinear cells ->
                 message.getCurvilinearBuilder()
                         .setLength(cells.length())
@@ -185,7 +188,8 @@ public final class ResultWire {
             case VALUES ->
                 new ResultAxis.Values(
                         axis.getValues().getName(),
-                        Doubles.toArray(axis.getValues().getLabelsList()), List.copyOf(axis.getValues().getNamesList()));
+                        Doubles.toArray(axis.getValues().getLabelsList()),
+                        List.copyOf(axis.getValues().getNamesList()));
             case CYCLE ->
                 new ResultAxis.Cycle(
                         axis.getCycle().getName(),

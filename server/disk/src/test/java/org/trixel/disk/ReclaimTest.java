@@ -398,19 +398,19 @@ class ReclaimTest {
     }
 
     /** As under a quota, or without inodes. */
-@Test
-void aDiskThatFailsAPutDespiteFreeBytesIsFullUntilItTakesWrites() {
-try (PieceStore store = open(folder)) {
-disk.freeBytes.set(0);
-assertFails(ErrorCode.IO_FAILURE, () -> put(store, 0, 1));
-assertThat(store.hasRoom()).isFalse();
+    @Test
+    void aDiskThatFailsAPutDespiteFreeBytesIsFullUntilItTakesWrites() {
+        try (PieceStore store = open(folder)) {
+            disk.freeBytes.set(0);
+            assertFails(ErrorCode.IO_FAILURE, () -> put(store, 0, 1));
+            assertThat(store.hasRoom()).isFalse();
 
-disk.freeBytes.set(Long.MAX_VALUE);
-assertThat(store.hasRoom()).isTrue();
-}
-}
+            disk.freeBytes.set(Long.MAX_VALUE);
+            assertThat(store.hasRoom()).isTrue();
+        }
+    }
 
-private PieceStore open(Path where) {
+    private PieceStore open(Path where) {
         PieceStore store = disk.openStore(where, 1 << 30, 4);
         store.listen(new PieceStore.Listener() {
             @Override

@@ -71,7 +71,8 @@ final class NetcdfSkeleton {
                         define(each.name(), DataType.DOUBLE, ResultTable.lastTwo(dimensions), each.attributes()),
                         each.degrees()));
         Optional<Array> names = table.regionNames().map(NetcdfSkeleton::characters);
-        Optional<Variable> namesVariable = names.map(array -> defineNames(table, dimensions.get(table.regionDimension()), array));
+        Optional<Variable> namesVariable =
+                names.map(array -> defineNames(table, dimensions.get(table.regionDimension()), array));
         for (ResultLayout.Entry entry : table.entries()) {
             Map<String, Object> attributes = table.attributes(entry);
             attributes.put("_FillValue", Double.NaN);

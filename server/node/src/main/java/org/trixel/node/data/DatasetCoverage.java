@@ -129,8 +129,10 @@ final class DatasetCoverage {
     private DatasetDescription survey(Dataset dataset, Key key) {
         Schema schema = dataset.schema();
         List<String> moved = key.hasSteps() ? movedVariables(schema, key.snapshot()) : List.of();
-        MovedSteps moves = new MovedSteps(moved.isEmpty() ? StampRule.AS_STAMPED : StampRule.ofStatistics(schema.calendar()));
-        DatasetSurvey all = new DatasetSurvey(catalog.view(), dataset, key.snapshot(), moves::add).over(TimeRange.ALWAYS);
+        MovedSteps moves =
+                new MovedSteps(moved.isEmpty() ? StampRule.AS_STAMPED : StampRule.ofStatistics(schema.calendar()));
+        DatasetSurvey all =
+                new DatasetSurvey(catalog.view(), dataset, key.snapshot(), moves::add).over(TimeRange.ALWAYS);
         long[] units = all.takeUnits();
         DatasetDescription.Builder found = DatasetDescription.newBuilder()
                 .setUnits(units.length)
@@ -144,7 +146,9 @@ final class DatasetCoverage {
                 Cadence.of(units, schema.calendar()).ifPresent(cadence -> addGaps(coverage, cadence, units));
                 if (key.hasSteps()) {
                     addRuns(coverage::addStepsBuilder, units);
-                    moves.timesOf(units).ifPresent(times -> addRuns(coverage.addAllMovedVariables(moved)::addMovedStepsBuilder, times));
+                    moves.timesOf(units)
+                            .ifPresent(times ->
+                                    addRuns(coverage.addAllMovedVariables(moved)::addMovedStepsBuilder, times));
                 }
             }
         }
@@ -161,7 +165,8 @@ final class DatasetCoverage {
         TimeRange stamps = span(survey);
         int moved = movedVariables(schema, snapshot).size();
         boolean firstMayMove = moved > 0 && isStampedAtEnd(survey.first().orElseThrow());
-        boolean lastMustMove = moved == schema.variables().size() && isStampedAtEnd(survey.last().orElseThrow());
+        boolean lastMustMove = moved == schema.variables().size()
+                && isStampedAtEnd(survey.last().orElseThrow());
         description
                 .setTimes(ModelWire.encode(stamps))
                 .getCoverageBuilder()
@@ -175,10 +180,14 @@ final class DatasetCoverage {
     }
 
     private List<String> movedVariables(Schema schema, long snapshot) {
-        if (schema.timing() != Schema.Timing.BOUNDED || JobFormats.hasEarlierRules(catalog.view().formatOf(snapshot))) {
+        if (schema.timing() != Schema.Timing.BOUNDED
+                || JobFormats.hasEarlierRules(catalog.view().formatOf(snapshot))) {
             return List.of();
         }
-        return schema.variables().stream().filter(schema::isStatistic).map(Variable::name).toList();
+        return schema.variables().stream()
+                .filter(schema::isStatistic)
+                .map(Variable::name)
+                .toList();
     }
 
     private static boolean isStampedAtEnd(StoredBatch.Unit step) {
@@ -204,10 +213,7 @@ final class DatasetCoverage {
             while (end < steps.length && steps[end] - steps[end - 1] == interval) {
                 end++;
             }
-            newRun.get()
-                    .setFirst(steps[first])
-                    .setInterval(interval)
-                    .setCount(end - first);
+            newRun.get().setFirst(steps[first]).setInterval(interval).setCount(end - first);
         }
     }
 

@@ -295,7 +295,8 @@ public final class JobAdmission {
 
     Explanation explain(SubmitRequest request, JobCaller caller) {
         if (request.getWantsDocument()) {
-            String document = memory.parse(request.getUser(), request.getSerializedSize(), () -> JobTextParser.asJson(request.getText()));
+            String document = memory.parse(
+                    request.getUser(), request.getSerializedSize(), () -> JobTextParser.asJson(request.getText()));
             return Explanation.newBuilder().setDocument(document).build();
         }
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
