@@ -18,8 +18,13 @@ from harness.cluster import PATIENCE_SECONDS, eventually
 from harness.notebook_data import datasets, grid
 from harness.processors import await_idle_nodes
 from harness.protocol import PYTHON_CLIENT
+from trixel.rpc import bulk_upload, cut_off
+from trixel.rpc.failover import Federation
 from trixel.rpc.fetch import Download
 from trixel.rpc.node import Node
+from trixel.rpc.save import Save
+from trixel.v1.fetch_pb2 import ResultFrame
+from trixel.v1.ingest_pb2 import PartsRequest
 
 ENDLESS_JOB = {
     "from": "rain",
@@ -122,6 +127,59 @@ def test_an_ingest_whose_node_is_lost_takes_effect_once(store, data, monkeypatch
     report = store.ingest(step, data["rain"], create=True)
     assert lost and (report["version"], report["replaced"], store.version) == (before + 1, 0, before + 1)
     assert store[step].rate.sum().compute() == data["rain"].rate.sum()
+
+
+def test_a_save_moves_on_after_storing_for_longer_than_the_timeout(store, monkeypatch):
+    fetch, failed = Save._fetch, []
+
+    def store_for_long_and_fail(save, node):
+        if failed:
+            return fetch(save, node)
+        failed.append(node)
+        for frame in (ResultFrame(layout={}), ResultFrame(progress={})):
+            save._accept(frame)
+        save._advance._since -= 2 * save._advance.seconds
+        raise tx.Unavailable("TOO_FEW_COPIES", "No other site answers.")
+
+    monkeypatch.setattr(Save, "_fetch", store_for_long_and_fail)
+    assert store["rain"].max("time").save("slowly").rate.count().compute() == 20 * 26
+
+
+def test_a_save_leaves_a_node_that_is_cut_off(store, monkeypatch):
+    stream, asked = Node.stream, []
+
+    def wait_and_stream(node, method, *rest):
+        if method == "Save":
+            asked.append(node)
+            rest[-1]()
+        stream(node, method, *rest)
+
+    monkeypatch.setattr(Node, "stream", wait_and_stream)
+    monkeypatch.setattr(cut_off, "_SECONDS_BETWEEN_CHECKS", 0)
+    monkeypatch.setattr(Federation, "is_cut_off", lambda *_: len(asked) == 1)
+    assert store["rain"].max("time").save("elsewhere").rate.count().compute() == 20 * 26
+    assert len(asked) > 1
+
+
+@pytest.fixture
+def in_parts(monkeypatch):
+    monkeypatch.setattr(bulk_upload, "MIN_PART_VALUES", 100)
+    return grid(3, ["a"], [1.0, 2.0], [3.0, 4.0], time=pd.date_range("2020-01-01", periods=200))
+
+
+def test_a_bulk_ingest_that_was_aborted_starts_again(store, in_parts, monkeypatch):
+    commit, aborted = bulk_upload.BulkUpload._commit, []
+
+    def commit_too_late(upload, parts):
+        if not aborted:
+            aborted.append(upload._end("AbortParts", PartsRequest(**upload._names), PATIENCE_SECONDS))
+        return commit(upload, parts)
+
+    monkeypatch.setattr(bulk_upload.BulkUpload, "_commit", commit_too_late)
+    before = store.version
+    report = store.ingest("aborted", in_parts, create=True)
+    assert aborted and (report["version"], report["cells"], store.version) == (before + 1, 800, before + 1)
+    assert store["aborted"].a.sum().compute() == in_parts.a.sum()
 
 
 def test_without_a_majority_or_any_node_the_error_is_unavailable(cluster):

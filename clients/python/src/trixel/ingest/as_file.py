@@ -6,8 +6,11 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import netCDF4
 import numpy as np
 import xarray as xr
+from xarray.backends.common import ArrayWriter
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK, NetCDF4DataStore
 from xarray.conventions import decode_cf_variable, encode_cf_variable
 
 from trixel import command
@@ -47,10 +50,28 @@ def written(data: xr.Dataset, granule: str | None) -> Iterator[Path]:
             variable.encoding = {}
     with tempfile.TemporaryDirectory(prefix="trixel-") as folder:
         try:
-            data.to_netcdf(path := Path(folder, name))
+            _write(data, path := Path(folder, name))
         except (TypeError, ValueError) as error:
             raise unfit(f"it cannot be written as a file. {str(error).rstrip('.')}") from error
         yield path
+
+
+def _write(data: xr.Dataset, path: Path) -> None:
+    """`to_netcdf` locks the NetCDF library only while it writes values, and so crashes beside other threads."""
+    # What still lies in a file cannot be read while the lock is held. Dask's numbers are written afterwards.
+    for variable in data.variables.values():
+        if variable.chunks is None or variable.dtype.kind not in "iuf":
+            variable.load()
+    writer = ArrayWriter(NETCDF4_PYTHON_LOCK)  # type: ignore[no-untyped-call]
+    with NETCDF4_PYTHON_LOCK:
+        file = netCDF4.Dataset(path, "w")
+    try:
+        with NETCDF4_PYTHON_LOCK:
+            data.dump_to_store(NetCDF4DataStore(file, lock=False), writer=writer)  # type: ignore[no-untyped-call]
+        writer.sync()  # type: ignore[no-untyped-call]
+    finally:
+        with NETCDF4_PYTHON_LOCK:
+            file.close()
 
 
 def _writable(attributes: Mapping[Any, Any]) -> dict[str, Any]:

@@ -214,4 +214,4 @@ class BulkUpload:
             request.timeout_millis = timeout.millis_for_try(node)
             return node.call(method, request, PartsReply)
 
-        return self._federation.attempt(call, timeout)
+        return self._federation.attempt(call, timeout, final=["STALE_INGEST"])

@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -81,8 +81,11 @@ class Federation:
         timeout = IdleTimeout(self.timeout_seconds)
         return self.attempt(lambda node: node.call(method, request(timeout.millis_for_try(node)), reply), timeout)
 
-    def attempt(self, work: Callable[[Node], T], timeout: IdleTimeout) -> T:
-        """Repeats the work at one node after another, for as long as its failures may be that node's own."""
+    def attempt(self, work: Callable[[Node], T], timeout: IdleTimeout, final: Container[str] = ()) -> T:
+        """Repeats the work at one node after another, for as long as its failures may be that node's own.
+
+        `final` has codes that, for this work, no other node would mend.
+        """
         most_telling: Error | None = None
         may_have_written = False
         pardons, refusals = max(3, min(len(self.nodes), SAMPLE)), 0
@@ -100,7 +103,7 @@ class Federation:
                     # A refusal would say that nothing was changed.
                     doubt = "The change may or may not have been made: its reply was lost, and its repeat was refused."
                     raise Unavailable("CATALOG_UNAVAILABLE", f"{doubt} {error}") from None
-                if error.code not in _NODES_OWN | _SITES_OWN:
+                if error.code in final or error.code not in _NODES_OWN | _SITES_OWN:
                     raise
                 may_have_written |= error.may_have_written
                 if node and error.retry_after is not None:
