@@ -28,6 +28,12 @@ fi
 python=${TRIXEL_READERS_PYTHON:-$venv/bin/python}
 has "$python" || fail "TRIXEL_READERS_PYTHON is '$python', which is no program."
 [[ $1 == install ]] && exit
+# The libraries bring their own tables. Settings that are meant for another installation would change or break them.
+unset "${!PROJ_@}" "${!GDAL_@}" "${!GTIFF_@}" "${!OSR_@}" "${!OGR_@}" "${!CPL_@}" "${!GRIB_@}"
+for name in "${!ECCODES_@}"; do
+    [[ $name == ECCODES_DIR && -n ${TRIXEL_READERS_PYTHON:-} ]] || unset "$name"
+done
+export PROJ_SKIP_READ_USER_WRITABLE_DIRECTORY=YES
 # Nothing here multiplies matrices, and OpenBLAS would start a thread for each core.
 export OPENBLAS_NUM_THREADS=1
 # Archives lie on shared file systems, which often have no locks.

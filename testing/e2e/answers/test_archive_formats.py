@@ -3,6 +3,8 @@
 import bz2
 import gzip
 import lzma
+import os
+import subprocess
 import zipfile
 
 import h5py
@@ -244,6 +246,31 @@ def test_a_radar_s_volume_is_the_same_in_each_format(mirror, tmp_path, random, v
         getattr(xradar.io, f"to_{version}")(xradar.io.open_odim_datatree(path), path := tmp_path / "a.nc")
     load(mirror, version, path)
     expect_cells(mirror, f"{version}.DBZH", *cells)
+
+
+def test_quality_fields_and_legends_do_not_spoil_a_volume(mirror, tmp_path, random):
+    path = volume(tmp_path / "a.h5", random.integers(0, 256, (1, 36, 40), np.uint8), [0.5])
+    with xradar.io.open_odim_datatree(path) as tree:
+        cells = bins(tree)
+    (rich := tmp_path / "b.h5").write_bytes(path.read_bytes())
+    with h5py.File(rich, "r+") as file:
+        for group in "quality1", "quality2", "quality3", "data1/quality1":
+            file[f"dataset1/{group}/data"] = np.ones((36, 40), np.uint8)
+        file.create_group("dataset1/quality2/what").attrs.update(gain=0.5, offset=0.0)
+        file.copy("dataset1/data1/what", "dataset1/quality3/what")
+        for group in "data1", "quality2":
+            file[f"dataset1/{group}/legend"] = np.array([(0, b"clear")], [("code", "i8"), ("class", "S16")])
+    load(mirror, "quality", rich)
+    expect_cells(mirror, "quality.DBZH", *cells)
+
+
+def test_the_user_s_settings_do_not_reach_the_readers_libraries(tmp_path):
+    (python := tmp_path / "python").write_text("#!/bin/sh\nenv\n")
+    python.chmod(0o700)
+    names = "PROJ_DATA", "PROJ_LIB", "GDAL_DATA", "GTIFF_POINT_GEO_IGNORE", "ECCODES_DEFINITION_PATH", "UNRELATED"
+    env = os.environ | dict.fromkeys(names, "elsewhere") | {"TRIXEL_READERS_PYTHON": str(python)}
+    seen = subprocess.check_output(["bash", REPOSITORY / "scripts/readers.sh", "serve"], env=env, text=True)
+    assert [name for name in names if f"{name}=elsewhere" in seen] == ["UNRELATED"]
 
 
 def test_a_radar_composite_keeps_dry_pixels(mirror, tmp_path):

@@ -79,7 +79,7 @@ def test_the_zarr_stores_of_netcdf_c_are_read(mirror, tmp_path):
 
 def gauges(path, form, counts=(3, 0, 1, 2)):
     """Four stations, a degree apart. The last observation is not yet written, and belongs to none."""
-    flows, days = [1, 2, 3, 15, 100, 300, 9999], [0, 1, 2, 1, 0, 2, 0]
+    flows, days = [1, 2, 3, 15, 100, 300, np.nan], [0, 1, 2, 1, 0, 2, np.nan]
     with netCDF4.Dataset(path, "w") as file:
         file.setncatts({"Conventions": "CF-1.8", "featureType": "timeSeries"})
         put(file, "id", "i4", "station", [11, 12, 13, 14], {"cf_role": "timeseries_id"})
@@ -90,7 +90,7 @@ def gauges(path, form, counts=(3, 0, 1, 2)):
         if form == "contiguous":
             put(file, "row_size", "i4", "station", counts, to_observations)
         elif form == "indexed":
-            flows = [300, 1, 15, 2, 100, 3, 9999]
+            flows, days[-1] = [300, 1, 15, 2, 100, 3, 9999], 0
             put(file, "owner", "i4", "obs", [3, 0, 2, 0, 3, 0, -1], to_stations, fill_value=-1)
         else:
             file.featureType, days = "timeSeriesProfile", [0, 1, 1, 2]

@@ -1,7 +1,7 @@
 """Answers the class PythonProcess on the standard streams.
 
 A request is a line of JSON. A reply is a byte that says whether it is a refusal, a length of four bytes, and that many
-bytes: the reason, a file's description in JSON, or a chunk's numbers.
+bytes: the reason, a file's description in JSON, a chunk's numbers, or positions on WGS 84.
 """
 
 import importlib
@@ -28,6 +28,8 @@ _READERS = {
 
 
 def answer(request: dict[str, Any], files: dict[int, tuple[ArrayFile, ExitStack]]) -> bytes | memoryview:
+    if "mapping" in request:
+        return bytes(importlib.import_module("trixel_readers.datums").shift(**request))
     number: int = request["file"]
     if "kind" in request:
         reader = importlib.import_module(f"trixel_readers.{_READERS[request['kind']]}")

@@ -92,6 +92,11 @@ def aside(attributes: Mapping[str, Any]) -> dict[str, Any]:
     return {f"/aside/{name}": value for name, value in attributes.items()}
 
 
+def misread(how: str) -> dict[str, Any]:
+    """Marks an array that release 0.2 misread, to keep it out of that release's datasets. `how` follows "it"."""
+    return {"/misread": how}
+
+
 def text(value: object) -> str:
     return (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).rstrip("\0")
 

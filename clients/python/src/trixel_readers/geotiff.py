@@ -13,11 +13,16 @@ from rasterio.enums import ColorInterp, MaskFlags
 from rasterio.windows import Window
 
 from trixel_readers import positions
-from trixel_readers.arrays import CHUNK_CELLS, Array, ArrayFile, Box, Numbers, Unreadable, aside, identifier
+from trixel_readers.arrays import CHUNK_CELLS, Array, ArrayFile, Box, Numbers, Unreadable, aside, identifier, misread
 
 _PLANE = ("y", "x")
 # GDAL's default is a twentieth of the machine's memory, for each process.
 _CACHE_BYTES = 256 << 20
+_FLOAT32_MAX = float(np.finfo(np.float32).max)
+_PACKING = re.compile(r"scale_?factor|add_?offset", re.IGNORECASE)
+_NO_PACKING = re.compile(r"(.*factor=1|.*offset=-?0)(\.0*)?", re.IGNORECASE)
+_RANGE = re.compile(r"valid_?(range|min|max)", re.IGNORECASE)
+_LIST_OF_NUMBERS = re.compile(r"valid|missing|fill|nodata", re.IGNORECASE)
 _NAMES_OF_QUANTITY = ("NETCDF_VARNAME", "GRIB_ELEMENT", "long_name", "standard_name")
 # A band's description often has its date, which changes within a series. A number with a unit is no year.
 _DATE = re.compile(
@@ -55,14 +60,29 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
 def _band(raster: Any, band: int) -> Array:
     has_mask = MaskFlags.per_dataset in raster.mask_flag_enums[band - 1]
     stored = np.dtype(raster.dtypes[band - 1].replace("complex_int16", "complex64"))
-    dtype = np.promote_types(stored, np.float32) if has_mask else stored
+    # GDAL's own mask heeds an alpha band only if it has 8 or 16 bits, and is the second or the fourth.
+    heeds_alpha = MaskFlags.alpha in raster.mask_flag_enums[band - 1]
+    alphas = [] if heeds_alpha else [at for at, kind in enumerate(raster.colorinterp, 1) if kind == ColorInterp.alpha]
+    # The mark for no data is kept as text, often rounded, so GDAL masks what is close to it.
+    mark = raster.nodatavals[band - 1] or 0
+    may_be_rounded = stored.kind == "f" and bool(np.isfinite(mark)) and (mark % 1 != 0 or abs(mark) > 1e15)
+    is_masked = has_mask or may_be_rounded or bool(alphas)
+    dtype = np.promote_types(stored, np.float32) if is_masked else stored
 
     def read_box(box: Box) -> Numbers:
-        numbers = raster.read(band, window=Window.from_slices(*box), masked=has_mask)
-        return np.asarray(numbers.astype(dtype).filled(np.nan) if has_mask else numbers)
+        window = Window.from_slices(*box)
+        if not is_masked:
+            return np.asarray(raster.read(band, window=window))
+        numbers: Numbers = raster.read(band, window=window, masked=True).astype(dtype).filled(np.nan)
+        for alpha in alphas:
+            numbers[raster.read(alpha, window=window) == 0] = np.nan
+        if _is_near_limit(mark):
+            numbers[numbers == np.sign(mark) * _FLOAT32_MAX] = np.nan
+        return numbers
 
-    attributes: dict[str, Any] = raster.tags(band) | {"coordinates": "latitude longitude"}
-    attributes.pop("grid_mapping", None)
+    attributes = _tags_in_force(raster, band, stored) | {"coordinates": "latitude longitude"}
+    if alphas or (_is_near_limit(mark) and abs(mark) != _FLOAT32_MAX):
+        attributes |= misread("took pixels without data for values")
     stated = {"long_name": raster.descriptions, "units": raster.units, "_FillValue": raster.nodatavals}
     attributes |= {name: values[band - 1] for name, values in stated.items() if values[band - 1] is not None}
     if (raster.scales[band - 1], raster.offsets[band - 1]) != (1, 0):
@@ -72,6 +92,31 @@ def _band(raster: Any, band: int) -> Array:
     columns = min(raster.width, width * max(1, CHUNK_CELLS // (height * width)))
     rows = min(raster.height, height * max(1, CHUNK_CELLS // (height * columns)), max(1, 16 * CHUNK_CELLS // columns))
     return Array(f"band_{band}", _PLANE, raster.shape, dtype, read_box, attributes, (rows, columns))
+
+
+def _is_near_limit(mark: float) -> bool:
+    return abs(abs(mark) / _FLOAT32_MAX - 1) < 1e-5
+
+
+def _tags_in_force(raster: Any, band: int, stored: np.dtype[Any]) -> dict[str, Any]:
+    """GDAL copies a source's attributes as text, and leaves them there when it unpacks the numbers."""
+    tags: dict[str, Any] = raster.tags(band)
+    tags.pop("grid_mapping", None)
+    is_packed = (raster.scales[band - 1], raster.offsets[band - 1]) != (1, 0)
+    packings = [name for name in tags if _PACKING.fullmatch(name) and not _NO_PACKING.fullmatch(f"{name}={tags[name]}")]
+    ranges = [name for name in tags if _RANGE.fullmatch(name)]
+    if packings and not is_packed:
+        left = {name: tags.pop(name) for name in packings + ranges}
+        # Integers may still be packed, which is asked about under these names.
+        tags |= {f"tagged_{name}": left[name] for name in packings if stored.kind != "f"}
+        tags |= misread("applied a scale that was left among the tags")
+    elif is_packed and ranges and "NETCDF_VARNAME" in tags:
+        # Their type, which said whether they bound the packed numbers, is lost. GDAL applied them to its source.
+        tags = {name: tags[name] for name in tags if name not in ranges} | misread("applied its source's valid range")
+    for name in filter(_LIST_OF_NUMBERS.search, tags):
+        if tags[name].startswith("{"):
+            tags[name] = tags[name].strip("{}").replace(",", " ")
+    return tags
 
 
 def _meaning(band: dict[str, Any], tags: dict[str, str]) -> dict[str, str]:

@@ -29,6 +29,10 @@ _STATISTIC = re.compile(
     r"(ly|annual|seasonal|time)[ _-](mean|average|total|sum|max|min)|accumul|_amount", re.IGNORECASE
 )
 _USUAL_METHODS = {"point", "mean", "sum", "maximum", "minimum", "median", "variance", "standard_deviation"}
+_OF_A_DATUM = ("crs_wkt", "spatial_ref", "horizontal_datum_name", "geographic_crs_name", "towgs84")
+_USUAL_DATUM = re.compile(
+    r'(\w+\[")?(GCS_|D_)?(WGS.?(19)?84|World.Geodetic.System.1984|ETRS|European.Terr|NAD83|North.Am\D*1983|un[kd])'
+)
 _OWN_NAMES = {"units", "valid_range", "valid_min", "valid_max"}
 
 
@@ -51,6 +55,13 @@ def check_layout(data: xr.Dataset, reading: Mapping[str, Any]) -> None:
         is_projection = each.attrs.get("grid_mapping_name", "latitude_longitude") != "latitude_longitude"
         if (is_projection and not has_own_positions) or each.attrs.get("longitude_of_prime_meridian", 0):
             raise Unusual(f"its positions depend on the grid mapping '{name}'")
+        if not is_projection and _may_have_other_datum(each.attrs):
+            raise Unusual(f"'{name}' may put its positions on another datum than WGS 84")
+
+
+def _may_have_other_datum(mapping: Mapping[Any, Any]) -> bool:
+    names = [str(mapping[key]) for key in _OF_A_DATUM if key in mapping]
+    return "grid_mapping_name" in mapping and not all(map(_USUAL_DATUM.match, names))
 
 
 def check_meaning(positions: Positions, names: list[str], totals: Mapping[str, str]) -> None:

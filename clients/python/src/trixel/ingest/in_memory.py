@@ -95,6 +95,8 @@ def _create(catalog: Catalog, name: str, cells: "_Cells", options: Mapping[str, 
     )
     metadata = metadata_of(cells.positions, (each.name for each in cells.schema.variables))
     reading = {option: "true" for option in ("timeless", "swath") if options.get(option)}
+    # The command keeps files that release 0.2 misread out of datasets that lack this.
+    reading["found"] = "rules=2"
     reading |= {role: str(options[role]) for role in _COORDINATES if options.get(role)}
     if "running" in _totals(options).values() and (cells.schema.timing == "INSTANTS" or "restart" in options):
         if not _RESTART.fullmatch(str(options.get("restart"))):

@@ -2,7 +2,9 @@
 
 import functools
 import os
-from collections.abc import Callable
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -68,7 +70,7 @@ class Sweep:
 
 
 def read(path: Path, resources: ExitStack) -> ArrayFile:
-    name, tree = _open(path)
+    name, tree = _open(path, resources)
     resources.callback(tree.close)
     site = _site(tree.to_dataset())
     sweeps = [Sweep(child.to_dataset(), site) for key, child in tree.children.items() if key.startswith("sweep")]
@@ -96,16 +98,42 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
     return ArrayFile(name, arrays, aside({**tree.attrs, "site": site}))
 
 
-def _open(path: Path) -> tuple[str, Any]:
+def _open(path: Path, resources: ExitStack) -> tuple[str, Any]:
     options = {"mask_and_scale": False}
     if h5py.is_hdf5(path):
         with h5py.File(path, "r") as file:
             is_odim, is_flat = "what" in file, "sweep_start_ray_index" in file
         if is_odim:
-            return "ODIM", xradar.io.open_odim_datatree(os.fspath(path), **options)
+            return "ODIM", xradar.io.open_odim_datatree(os.fspath(_without_extras(path, resources)), **options)
         if not is_flat:
             return "CfRadial 2", xradar.io.open_cfradial2_datatree(os.fspath(path), **options)
     return "CfRadial 1", xradar.io.open_cfradial1_datatree(os.fspath(path), **options)
+
+
+def _without_extras(path: Path, resources: ExitStack) -> Path:
+    """xradar takes every group of a sweep for a quantity, and every array in it for that quantity's bins."""
+    with h5py.File(path, "r") as file:
+        extras = [extra for name in file if name.startswith("dataset") for extra in _extras(file[name])]
+    if not extras:
+        return path
+    copy = Path(resources.enter_context(tempfile.TemporaryDirectory(prefix="trixel-")), "volume.h5")
+    shutil.copyfile(path, copy)
+    with h5py.File(copy, "r+") as file:
+        for extra in extras:
+            del file[extra]
+    return copy
+
+
+def _extras(sweep: h5py.Group) -> Iterator[str]:
+    """The paths of legends, and of quality fields that are undescribed or would take another field's name."""
+    fields = {name: sweep[name] for name in sweep if name.startswith(("data", "quality"))}
+    described = {name: field["what"].attrs for name, field in fields.items() if "what" in field and "data" in field}
+    quantities = {name: text(what.get("quantity", name)) for name, what in described.items()}
+    for name, field in fields.items():
+        if name.startswith("quality") and list(quantities.values()).count(quantities.get(name, "")) != 1:
+            yield field.name
+        else:
+            yield from (each.name for key, each in field.items() if key != "data" and isinstance(each, h5py.Dataset))
 
 
 def _site(root: xr.Dataset) -> tuple[float, float, float]:

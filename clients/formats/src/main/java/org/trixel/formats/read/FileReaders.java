@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.cf.SeriesTotalsCheck;
+import org.trixel.formats.read.cf.ZarrFills;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
@@ -45,7 +46,7 @@ public final class FileReaders {
         try (var source = openSample(file, draft)) {
             return new SampleFile(
                     source.schema().withoutRootGroups(),
-                    draft.settled().with(ReadingKey.READING, "1"),
+                    draft.settled().with(ReadingKey.READING, "1").withFound(Reading.RULES, "2"),
                     source.cells().sources().leftOut(),
                     source.errors().run(new MetadataReader(source)::read));
         }
@@ -59,7 +60,7 @@ public final class FileReaders {
     public static CellSource open(Path file, Dataset dataset, Reading given, BiConsumer<Integer, Long> outOfRange) {
         return FileSource.open(
                         file,
-                        new ReadingDraft(given.over(Reading.of(dataset.readerOptions()))),
+                        new ReadingDraft(given.over(ZarrFills.openTo(given, Reading.of(dataset.readerOptions())))),
                         dataset.schema().variables().stream()
                                 .map(Variable::name)
                                 .toList(),

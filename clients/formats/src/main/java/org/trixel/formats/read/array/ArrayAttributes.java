@@ -40,6 +40,9 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
     /** Not a file's attribute: what datasets of release 0.2 call an array that has since been told from its namesakes. */
     public static final String FORMER_NAME = "/former_name";
 
+    /** Not a file's attribute: what release 0.2 made of this array, in words that follow "an earlier release". */
+    public static final String MISREAD = "/misread";
+
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern FORTRAN_EXPONENT = Pattern.compile("(?<=[\\d.])[dD](?=[-+]?\\d)");
 

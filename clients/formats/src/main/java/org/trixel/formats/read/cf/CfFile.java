@@ -74,6 +74,7 @@ public final class CfFile {
         boolean isSample = dataset.isEmpty();
         // A dataset from before readings has no answers, and goes on reading its files as it did.
         boolean asks = isSample || draft.settled().has(ReadingKey.READING);
+        Reading given = draft.settled();
         if (isSample) {
             draft.settled()
                     .checkVariablesAreAmong(
@@ -96,6 +97,9 @@ public final class CfFile {
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
         List<FileArray> chosen = selection.variables();
+        if (!isSample) {
+            FormerReadings.check(chosen, draft);
+        }
         ArrayAttributes ofGroups = file.attributesSeenFrom(chosen.getFirst().group());
         if (isSample
                 && variables.isEmpty()
@@ -140,11 +144,14 @@ public final class CfFile {
         if (isSample) {
             ZarrFills.settle(chosen, valuesBy.apply(ZarrFills.allAsData(chosen)), draft);
             RangeCheck.settle(chosen, frame, valuesBy.apply(draft.settled().with(ReadingKey.VALID_RANGE, "")), draft);
-        } else if (!asks) {
+        } else if (asks) {
+            ZarrFills.keepAnswersThatFit(chosen, draft);
+        } else {
             ZarrFills.settleAsBeforeReadings(chosen, file, draft);
         }
         LayerReaders toCheck = valuesBy.apply(draft.settled());
         if (asks) {
+            new WrfTotals(ofGroups, shipped, given, isSample, draft).settle(chosen, inFile, frame.calendar());
             new RunningTotalsCheck(directory, frame, inFile, shipped, cache)
                     .settle(chosen, Optional.of(toCheck).filter(_ -> isSample), draft);
         }

@@ -53,7 +53,7 @@ record FoundSources(ArrayDirectory directory, VariableSelection selection, FileD
         }
         found.put("missing", "by each file's fill values and valid range");
         found.values().removeIf(String::isEmpty);
-        draft.settle(ReadingKey.FOUND, found);
+        found.forEach(draft::note);
     }
 
     /** A series outlives the renaming of an array, as of ERA5's {@code time} to {@code valid_time}. */

@@ -42,7 +42,12 @@ final class GdalRasters {
             return file;
         }
         var restated = new GdalRasters(file.arrays());
-        file.arrays().stream().filter(GdalRasters::isRaster).forEach(restated::restate);
+        file.arrays().stream()
+                .filter(array -> array.name().equals(GdalBands.NAME + 1) && isRaster(array))
+                .forEach(first -> restated.stackSteps(first, file.arrays()));
+        List.copyOf(restated.byPath.values()).stream()
+                .filter(GdalRasters::isRaster)
+                .forEach(restated::restate);
         var groups = new HashMap<>(file.groupAttributes().get());
         file.arrays()
                 .forEach(array -> groups.merge(
@@ -61,12 +66,36 @@ final class GdalRasters {
     }
 
     private static boolean isRaster(FileArray array) {
-        List<String> names =
-                array.dimensions().stream().map(ArrayDimension::name).toList();
+        List<String> names = array.dimensions().stream()
+                .map(ArrayDimension::name)
+                .filter(name -> !name.equals(GdalBands.NAME))
+                .toList();
         return names.size() >= 2
                 && names.subList(names.size() - 2, names.size()).equals(List.of("Y", "X"))
                 && array.attributes().values().keySet().stream()
                         .anyMatch(name -> name.equals("_CRS") || name.contains("#"));
+    }
+
+    private void stackSteps(FileArray first, List<FileArray> arrays) {
+        GdalBands steps = GdalBands.from(first, arrays);
+        if (steps.bands().size() > 1
+                && steps.bands().size() == timesOf(first.attributes()).size()) {
+            steps.bands().forEach(band -> byPath.remove(band.group() + band.name()));
+            List<String> sources = sourcesOf(first.attributes());
+            put(steps.stacked(sources.size() == 1 ? sources.getFirst().replace("#", "") : first.name()));
+        }
+    }
+
+    private static String extraDimensionOf(ArrayAttributes given) {
+        return String.join(",", ITEMS.split(given.text("NETCDF_DIM_EXTRA")));
+    }
+
+    /** Empty unless the source's only further dimension was its time. */
+    private static List<String> timesOf(ArrayAttributes given) {
+        String name = extraDimensionOf(given);
+        return TimeUnits.resembles(given.text(name + "#units"))
+                ? ITEMS.splitToList(given.text(SeriesAttributes.GDAL_COORDINATE + name + "_VALUES"))
+                : List.of();
     }
 
     private void restate(FileArray raster) {
@@ -74,9 +103,9 @@ final class GdalRasters {
     }
 
     /** The source's variable is the only one with attributes that is neither an axis nor a grid mapping. */
-    private static ArrayAttributes ownAttributes(ArrayAttributes given) {
+    private static List<String> sourcesOf(ArrayAttributes given) {
         List<String> axes = ITEMS.splitToList(given.text("NETCDF_DIM_EXTRA"));
-        List<String> sources = given.readableNames().stream()
+        return given.readableNames().stream()
                 .filter(name -> name.contains("#"))
                 .map(name -> name.substring(0, name.indexOf('#') + 1))
                 .distinct()
@@ -85,6 +114,10 @@ final class GdalRasters {
                 .filter(source -> !given.text(source + "units").startsWith("degrees_")
                         && !given.text(source + "standard_name").startsWith("projection_"))
                 .toList();
+    }
+
+    private static ArrayAttributes ownAttributes(ArrayAttributes given) {
+        List<String> sources = sourcesOf(given);
         var own = new HashMap<>(given.values());
         if (sources.size() == 1) {
             own.keySet().removeIf(name -> name.contains("#"));
@@ -106,12 +139,12 @@ final class GdalRasters {
     }
 
     private FileArray withTime(FileArray raster, ArrayAttributes given) {
-        String name = String.join(",", ITEMS.split(given.text("NETCDF_DIM_EXTRA")));
-        List<String> times = ITEMS.splitToList(given.text(SeriesAttributes.GDAL_COORDINATE + name + "_VALUES"));
-        List<ArrayDimension> bands =
-                raster.dimensions().subList(0, raster.dimensions().size() - 2);
-        if (!TimeUnits.resembles(given.text(name + "#units"))
-                || times.size() != ArrayPlane.oneColumn(bands).rows()) {
+        String name = extraDimensionOf(given);
+        List<String> times = timesOf(given);
+        List<ArrayDimension> bands = raster.dimensions().stream()
+                .filter(dimension -> !dimension.name().matches("[XY]"))
+                .toList();
+        if (times.isEmpty() || times.size() != ArrayPlane.oneColumn(bands).rows()) {
             return raster;
         }
         ByteBuffer bytes = ByteBuffer.allocate(times.size() * Double.BYTES);

@@ -97,14 +97,23 @@ record Leftovers(
 
     private void askAboutAttributes(FileArray variable, Predicate<String> isOpen) {
         Reading reading = draft.settled();
-        if (reading.says(ReadingKey.PACKING, "usual")) {
-            return;
-        }
         ArrayAttributes attributes = variable.attributes();
         for (String name : attributes.readableNames()) {
             List<Number> numbers = attributes.numbers(name);
+            if (mayMarkMissing(name)) {
+                if (ProductAttributes.leaveAny(attributes.numbers("missing_value"), numbers) && isOpen.test(name)) {
+                    draft.ask(
+                            ("nothing explains the attribute %1$s, which may say which cells of %2$s are missing. If so, restate it as"
+                                            + " missing_value or valid_range, with `ncrename -a` for example; if it changes nothing, give `--ignore %1$s`")
+                                    .formatted(Reading.asItem(name), variable.name()),
+                            ReadingKey.UNEXPLAINED,
+                            Reading.asItem(name));
+                }
+                continue;
+            }
             // A zero scales nothing and shifts nothing, and a later file that has another number is asked about.
-            if (numbers.stream().anyMatch(number -> Math.abs(number.doubleValue()) > 0)
+            if (!reading.says(ReadingKey.PACKING, "usual")
+                    && numbers.stream().anyMatch(number -> Math.abs(number.doubleValue()) > 0)
                     && !isExplainedAttribute(name)
                     && !(reading.has(ReadingKey.TIME) && TimeWords.mayBeIn(name))
                     && isOpen.test(name)) {
@@ -117,11 +126,21 @@ record Leftovers(
         }
     }
 
+    /** A word such as "flag" or "code" beside "missing" does not make it harmless. */
+    private boolean mayMarkMissing(String name) {
+        return harmless.areListed("marks", name)
+                && !name.startsWith("/")
+                && !name.equals("_NoFill")
+                && !ProductAttributes.reads(name)
+                && !harmless.areListed("no-marks", name);
+    }
+
     /** One that is named as a packing has been through {@link RivalPackings}. */
     private boolean isExplainedAttribute(String name) {
         return CF_ATTRIBUTES.contains(name)
                 || name.startsWith("_")
                 || name.startsWith("/")
+                || ProductAttributes.reads(name)
                 || harmless.areListed("attributes", name)
                 || RivalPackings.isNamedAsPacking(name);
     }

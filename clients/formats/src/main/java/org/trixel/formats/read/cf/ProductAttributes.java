@@ -40,6 +40,10 @@ final class ProductAttributes {
     private static final Set<String> MISSING_MARKS = Set.of(
             "fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "badvalue", "badvaluescaled");
 
+    /** Those that release 0.2 passed over. */
+    private static final Set<String> FURTHER_MARKS =
+            Set.of("nodatavals", "nodatavalues", "missingvalues", "fillvalues", "fillval");
+
     private static final Set<String> MODIS_ATMOSPHERE_MARKS =
             Set.of("slopeandoffsetusage", "geolocationpointer", "cellalongswathsampling", "derivedfromleveldataset");
     private static final Set<String> HDF4_MARKS = Set.of("calibratednt", "scalefactorerr", "hdfeosversion");
@@ -83,6 +87,23 @@ final class ProductAttributes {
                             : array);
         }
         return arrays;
+    }
+
+    /** Whether an attribute of this name is read as units, a valid range or a mark for missing cells. */
+    static boolean reads(String name) {
+        String letters = letters(name);
+        return CF_NAMES.containsKey(letters)
+                || MISSING_MARKS.contains(letters)
+                || FURTHER_MARKS.contains(letters)
+                || letters.equals("undetect");
+    }
+
+    /** Whether the marks leave any of the numbers as data. Attributes of one array often differ in precision. */
+    static boolean leaveAny(List<?> marks, List<Number> numbers) {
+        return numbers.stream()
+                .filter(number -> !Double.isNaN(number.doubleValue()))
+                .anyMatch(number ->
+                        marks.stream().noneMatch(mark -> ((Number) mark).floatValue() == number.floatValue()));
     }
 
     private FileArray restate(ChunkCache cache) throws IOException {
@@ -237,6 +258,13 @@ final class ProductAttributes {
         }
         if (file.format().startsWith("NetCDF")) {
             DefaultFills.of(packing, array.numbers().type()).ifPresent(marks::add);
+        }
+        for (String name : namesAmong(FURTHER_MARKS).toList()) {
+            List<Number> further = given.withListSplit(name).numbers(name);
+            if (leaveAny(marks, further)) {
+                restated.put(ArrayAttributes.MISREAD, List.of("took the cells that %s marks for data".formatted(name)));
+            }
+            marks.addAll(further);
         }
         restated.put("missing_value", marks);
     }

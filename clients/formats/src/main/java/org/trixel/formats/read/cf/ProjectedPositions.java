@@ -8,13 +8,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.projection.GridMapping;
+import org.trixel.formats.read.projection.InverseProjection;
 import org.trixel.formats.read.projection.ProjectedChunks;
+import org.trixel.formats.read.python.DatumShift;
 import org.trixel.model.cells.LayerValues;
 
 /**
@@ -27,7 +30,8 @@ final class ProjectedPositions {
     private final ArrayDirectory directory;
     private final ChunkCache cache;
     private final List<FileArray> positions;
-    private final Map<List<String>, String> coordinatesByGrid = new HashMap<>();
+    private final Map<List<String>, ArrayAttributes> coordinatesByGrid = new HashMap<>();
+    private final Map<String, FileArray> axesOnOtherDatums = new HashMap<>();
     private final List<FileArray> added = new ArrayList<>();
 
     private ProjectedPositions(List<FileArray> arrays, ChunkCache cache) {
@@ -53,6 +57,7 @@ final class ProjectedPositions {
                 all.add(array.refused(e.getMessage()));
             }
         }
+        all.replaceAll(array -> projected.axesOnOtherDatums.getOrDefault(array.path(), array));
         all.addAll(projected.added);
         return all;
     }
@@ -81,16 +86,63 @@ final class ProjectedPositions {
         Optional<FileArray> mapping = directory.seenFrom(variable, name);
         Optional<FileArray> x = axis(variable, "x", "grid_longitude");
         Optional<FileArray> y = axis(variable, "y", "grid_latitude");
+        if (mapping.isPresent() && new GridMapping(mapping.get().attributes()).isGeographic()) {
+            return onWgs84(variable, mapping.get());
+        }
         if (mapping.isEmpty() || x.isEmpty() || y.isEmpty() || hasOwnPositions(variable, y.get())) {
             return variable;
         }
-        List<String> grid =
-                List.of(mapping.get().path(), y.get().path(), x.get().path());
+        return withPositions(variable, mapping.get(), x.get(), y.get());
+    }
+
+    /** Latitudes and longitudes on another datum are only a map's axes. */
+    private FileArray onWgs84(FileArray variable, FileArray mapping) throws IOException {
+        Optional<DatumShift> shift = new GridMapping(mapping.attributes()).shift();
+        Optional<FileArray> y = ownPosition(variable, CoordinateRole.LATITUDE, "lat(itude)?");
+        Optional<FileArray> x = ownPosition(variable, CoordinateRole.LONGITUDE, "lon(g|gitude)?");
+        if (shift.isEmpty()
+                || x.isEmpty()
+                || y.isEmpty()
+                || !shift.get().mattersAt(middleOf(y.get()), middleOf(x.get()))) {
+            return variable;
+        }
+        if (!x.get().isAxis() || !y.get().isAxis()) {
+            throw new UnreadableFile(
+                    "its positions are on a datum that lies over 5 m from WGS 84. Convert them, with pyproj for example;"
+                            + " or to take them as they are, give `--latitude %s --longitude %s`",
+                    y.get().path(), x.get().path());
+        }
+        FileArray placed = withPositions(variable, mapping, x.get(), y.get());
+        Map.of("grid_latitude", y.get(), "grid_longitude", x.get())
+                .forEach((role, axis) -> axesOnOtherDatums.put(
+                        axis.path(), axis.with(axis.attributes().with("standard_name", role))));
+        return placed;
+    }
+
+    private Optional<FileArray> ownPosition(FileArray variable, CoordinateRole role, String names) {
+        return Stream.concat(directory.axesOf(variable), directory.listedBy(variable))
+                .filter(array -> role.fits(array) || array.name().matches("(?i)" + names))
+                .findFirst();
+    }
+
+    private double middleOf(FileArray array) throws IOException {
+        ArrayPlane column = ArrayPlane.oneColumn(array.dimensions());
+        return new PlaneReader(array, column, cache)
+                .read(Map.of(), column.rows() / 2, 1)
+                .value(0);
+    }
+
+    private FileArray withPositions(FileArray variable, FileArray mapping, FileArray x, FileArray y)
+            throws IOException {
+        List<String> grid = List.of(mapping.path(), y.path(), x.path());
         if (!coordinatesByGrid.containsKey(grid)) {
-            coordinatesByGrid.put(grid, addPositions(mapping.get(), x.get(), y.get()));
+            coordinatesByGrid.put(grid, addPositions(mapping, x, y));
         }
         String listed = variable.attributes().text("coordinates");
-        return variable.with(variable.attributes().with("coordinates", listed + " " + coordinatesByGrid.get(grid)));
+        ArrayAttributes ofGrid = coordinatesByGrid.get(grid);
+        return variable.with(variable.attributes()
+                .overriddenBy(ofGrid)
+                .with("coordinates", listed + " " + ofGrid.text("coordinates")));
     }
 
     private boolean hasOwnPositions(FileArray variable, FileArray y) {
@@ -109,19 +161,27 @@ final class ProjectedPositions {
                 .findFirst();
     }
 
-    /** Returns the paths of the two new arrays. */
-    private String addPositions(FileArray mappingArray, FileArray x, FileArray y) throws IOException {
+    /** Returns the attributes that a variable on that grid gains. */
+    private ArrayAttributes addPositions(FileArray mappingArray, FileArray x, FileArray y) throws IOException {
         var mapping = new GridMapping(mappingArray.attributes());
-        var chunks = new ProjectedChunks(
-                mapping.projection(),
-                mapping.eastings(valuesOf(x), x.attributes().text("units")),
-                mapping.northings(valuesOf(y), y.attributes().text("units")));
+        InverseProjection projection = mapping.projection();
+        double[] eastings = mapping.eastings(valuesOf(x), x.attributes().text("units"));
+        double[] northings = mapping.northings(valuesOf(y), y.attributes().text("units"));
+        Optional<DatumShift> shift = mapping.shift().filter(datum -> {
+            var middle = projection.positionOf(eastings[eastings.length / 2], northings[northings.length / 2]);
+            return datum.mattersAt(middle.latitude(), middle.longitude());
+        });
+        var chunks = new ProjectedChunks(projection, shift, eastings, northings);
         List<ArrayDimension> dimensions =
                 List.of(y.dimensions().getFirst(), x.dimensions().getFirst());
         String prefix = mappingArray.name() + (coordinatesByGrid.isEmpty() ? "" : coordinatesByGrid.size() + 1);
-        return add(prefix, CoordinateRole.LATITUDE, dimensions, chunks.latitudes())
+        String paths = add(prefix, CoordinateRole.LATITUDE, dimensions, chunks.latitudes())
                 + " "
                 + add(prefix, CoordinateRole.LONGITUDE, dimensions, chunks.longitudes());
+        var gained = new ArrayAttributes(Map.of("coordinates", List.of(paths)));
+        return shift.isEmpty()
+                ? gained
+                : gained.with(ArrayAttributes.MISREAD, "passed over the datum of its positions");
     }
 
     private String add(String prefix, CoordinateRole role, List<ArrayDimension> dimensions, FileArray.Numbers numbers) {

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayChunks;
@@ -63,11 +66,23 @@ final class RaggedArrays {
     static List<FileArray> unfold(List<FileArray> arrays, List<String> wanted, ChunkCache cache) throws IOException {
         var ragged = new RaggedArrays(arrays, cache);
         Predicate<FileArray> isWanted = array -> wanted.contains(array.name()) || wanted.contains(array.path());
+        Set<String> wantedDimensions = arrays.stream()
+                .filter(isWanted)
+                .flatMap(array -> array.dimensions().stream())
+                .map(ArrayDimension::name)
+                .collect(Collectors.toSet());
+        // Each quantity may have observations of its own. The instances go to the first, and those that are wanted come
+        // first.
+        var unfolded = new HashMap<List<Object>, ArrayDimension>();
         // Profiles are indexed to their stations, and then counted out to their observations.
         for (FileArray index : Stream.of(INDEXES, COUNTS)
                 .flatMap(kind -> arrays.stream()
                         .filter(array -> array.attributes().has(kind)
-                                && array.dimensions().size() == 1))
+                                && array.dimensions().size() == 1)
+                        .sorted(Comparator.comparing(array ->
+                                !wantedDimensions.contains(array.attributes().text(COUNTS))
+                                        && !wantedDimensions.contains(
+                                                array.dimensions().getFirst().name()))))
                 .toList()) {
             boolean isCounts = index.attributes().has(COUNTS);
             String name = index.attributes().text(isCounts ? COUNTS : INDEXES);
@@ -82,7 +97,18 @@ final class RaggedArrays {
                     && arrays.stream()
                             .filter(isWanted)
                             .noneMatch(array -> array.dimensions().contains(instances))) {
-                ragged.unfold(isCounts ? ragged.contiguous(index, other.get()) : ragged.indexed(index, instances));
+                ArrayDimension observations = isCounts ? other.get() : own;
+                ArrayDimension first = unfolded.putIfAbsent(List.of(index.group(), instances), observations);
+                if (first == null) {
+                    ragged.unfold(isCounts ? ragged.contiguous(index, observations) : ragged.indexed(index, instances));
+                } else if (!first.equals(observations)) {
+                    ragged.arrays.replaceAll(array -> array.group().equals(index.group())
+                                    && array.dimensions().contains(observations)
+                            ? array.refused(
+                                    "it has other observations than those along %s. Give it a dataset of its own, with --variables"
+                                            .formatted(first.name()))
+                            : array);
+                }
             }
         }
         return ragged.arrays;
@@ -100,6 +126,7 @@ final class RaggedArrays {
             end += (int) size;
             ends[instance] = end;
         }
+        checkUnwritten(counts, observations, ends.length == 0 ? 0 : ends[ends.length - 1]);
         return new Link(counts.dimensions().getFirst(), observations, (first, instances) -> {
             for (int i = 0, instance = 0; i < instances.length; i++) {
                 while (instance < ends.length && ends[instance] <= first + i) {
@@ -108,6 +135,33 @@ final class RaggedArrays {
                 instances[i] = instance < ends.length ? instance : NO_INSTANCE;
             }
         });
+    }
+
+    /** Picking instances cuts their counts and leaves all observations, so that the counts no longer say whose those are. */
+    private void checkUnwritten(FileArray counts, ArrayDimension observations, int counted) throws IOException {
+        for (FileArray array : arrays) {
+            if (array.group().equals(counts.group())
+                    && array.dimensions().equals(List.of(observations))
+                    && array.content() instanceof FileArray.Numbers
+                    && (!array.isAxis() || CoordinateRole.TIME.fits(array))
+                    && hasValuesFrom(counted, array)) {
+                throw new UnreadableFile(
+                        "%s counts %d observations, but %s has values beyond those, so it is not known whose they are."
+                                + " If stations or profiles were cut out of a larger file, cut their observations too, or take the whole file",
+                        counts.path(), counted, array.path());
+            }
+        }
+    }
+
+    private boolean hasValuesFrom(int start, FileArray array) throws IOException {
+        for (long first = start; first < array.shape()[0]; first += CHUNK_LENGTH) {
+            LayerValues values = new PlaneReader(array, ArrayPlane.oneColumn(array.dimensions()), cache)
+                    .read(Map.of(), (int) first, (int) Math.min(CHUNK_LENGTH, array.shape()[0] - first));
+            if (IntStream.range(0, values.length()).anyMatch(at -> !Double.isNaN(values.value(at)))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Link indexed(FileArray indexes, ArrayDimension owners) {

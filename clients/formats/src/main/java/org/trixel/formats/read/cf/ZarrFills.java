@@ -1,6 +1,7 @@
 package org.trixel.formats.read.cf;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,12 @@ import org.trixel.model.cells.LayerValues;
  * Settles what a Zarr array's fill value means. By Zarr's specification it is only what an unwritten chunk holds, and
  * is 0 unless the writer chose another. But GDAL, and xarray in version 2, keep their mark for missing cells there.
  */
-final class ZarrFills {
+public final class ZarrFills {
+    /** With a variable's name, it is where the reading notes the number that its answer was given for. */
+    private static final String FILL_OF = "fill of ";
+
+    private static final String ANY = "any";
+
     private ZarrFills() {}
 
     static void settle(List<FileArray> variables, LayerReaders values, ReadingDraft draft) throws IOException {
@@ -34,6 +40,50 @@ final class ZarrFills {
         }
         draft.settleEach(
                 ReadingKey.ZARR_FILL, filled.stream().map(FileArray::name).toList(), doubts);
+        filled.stream()
+                .filter(each -> draft.settled()
+                        .choiceFor(ReadingKey.ZARR_FILL, each.name())
+                        .isPresent())
+                .forEach(each -> draft.note(FILL_OF + each.name(), String.valueOf(fillOf(each))));
+    }
+
+    /** A dataset's reading, in which the answers that are given to one ingest hold for whatever fills its stores have. */
+    public static Reading openTo(Reading given, Reading stored) {
+        Reading opened = stored;
+        for (String variable : given.pairs(ReadingKey.ZARR_FILL).keySet()) {
+            opened = opened.withFound(FILL_OF + variable, ANY);
+        }
+        return opened;
+    }
+
+    /**
+     * Drops each answer that was given for another number than this store's. Release 0.2 did not note the number, so its
+     * answers hold only where they are the usual ones: that 0 and 1 are data, and that any other fill is missing.
+     */
+    static void keepAnswersThatFit(List<FileArray> variables, ReadingDraft draft) {
+        Reading reading = draft.settled();
+        var kept = new ArrayList<>(reading.items(ReadingKey.ZARR_FILL));
+        for (FileArray variable : variables) {
+            String name = Reading.asItem(variable.name());
+            String answer = reading.pairs(ReadingKey.ZARR_FILL).get(name);
+            double fill = fillOf(variable);
+            if (answer == null || Double.isNaN(fill)) {
+                continue;
+            }
+            Optional<String> asked = reading.found(FILL_OF + name);
+            if (asked.isEmpty()) {
+                if (answer.equals("data") != (fill == 0 || fill == 1)
+                        && reading.generalChoice(ReadingKey.ZARR_FILL).isEmpty()) {
+                    draft.ask(
+                            ("the dataset's reading does not say whether its answer was for a Zarr fill value of %2$s."
+                                            + " Give `--zarr-fill %1$s=data` or `--zarr-fill %1$s=missing`")
+                                    .formatted(name, fill));
+                }
+            } else if (!asked.get().equals(ANY) && (float) Double.parseDouble(asked.get()) != (float) fill) {
+                kept.remove(name + "=" + answer);
+            }
+        }
+        draft.settle(ReadingKey.ZARR_FILL, String.join(",", kept));
     }
 
     /** Such a dataset has stored the zeros of Zarr 3 as data, and goes on so. Its other fills may have been misread. */

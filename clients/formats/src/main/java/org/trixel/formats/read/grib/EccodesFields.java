@@ -25,7 +25,13 @@ import org.trixel.model.time.TimeRange;
  * header in the attributes. Python is started only when they are first asked for. Not thread-safe.
  */
 final class EccodesFields implements Closeable {
-    private static final Set<String> PASSED_ON = Set.of("long_name", "missing_value", "GRIB_stepType");
+    private static final Set<String> PASSED_ON = Set.of(
+            "long_name",
+            "missing_value",
+            "GRIB_stepType",
+            ArrayAttributes.MISREAD,
+            ArrayAttributes.FORMER_NAME,
+            GribField.QUALIFIER_IS_STATISTIC);
 
     private final Path path;
     private final FileBytes bytes;

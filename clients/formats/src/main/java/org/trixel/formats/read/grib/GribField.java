@@ -17,6 +17,9 @@ import org.trixel.model.time.TimeRange;
  * @param attributes further ones for its variable
  */
 record GribField(GribParameter parameter, GribProduct product, ArrayAttributes attributes, Grid grid, Values values) {
+    /** Marks a field whose qualifier, such as ECMWF's {@code fcmean}, names its statistic already. */
+    static final String QUALIFIER_IS_STATISTIC = "/qualified";
+
     private static final int ACCUMULATION = 1;
     private static final int EVENT_PROBABILITY = 8;
 
@@ -37,7 +40,11 @@ record GribField(GribParameter parameter, GribProduct product, ArrayAttributes a
     /** Says what the field is, but for its time, level and member: {@code temperature_isobaric}, say. */
     String name() {
         return parameter.name()
-                + (!isInterval() || product.statistics().getFirst() == ACCUMULATION ? "" : "_" + statisticName())
+                + (!isInterval()
+                                || attributes.has(QUALIFIER_IS_STATISTIC)
+                                || product.statistics().getFirst() == ACCUMULATION
+                        ? ""
+                        : "_" + statisticName())
                 + innerStatistics().map(inner -> "_of_" + statisticName(inner)).collect(Collectors.joining())
                 + processSuffix().orElse("_process_" + product.process())
                 + (isProbabilityOfParameter() ? "_probability" : "")

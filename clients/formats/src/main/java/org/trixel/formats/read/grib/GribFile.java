@@ -158,7 +158,14 @@ public final class GribFile {
                 .collect(Collectors.groupingBy(field ->
                         indexers.stream().map(indexer -> indexer.apply(field)).toList()));
         var numbers = new FileArray.Numbers(NumberType.FLOAT32, FieldChunks.ORDER, new FieldChunks(shape, byIndex));
-        return new FileArray("/", name, dimensions, attributesOf(fields), numbers);
+        ArrayAttributes attributes = attributesOf(fields);
+        if (attributes.has(ArrayAttributes.FORMER_NAME)) {
+            // A field knows only what its parameter was called.
+            String suffix = name.substring(first.parameter().name().length());
+            attributes =
+                    attributes.with(ArrayAttributes.FORMER_NAME, attributes.text(ArrayAttributes.FORMER_NAME) + suffix);
+        }
+        return new FileArray("/", name, dimensions, attributes, numbers);
     }
 
     private ArrayAttributes attributesOf(List<GribField> fields) {

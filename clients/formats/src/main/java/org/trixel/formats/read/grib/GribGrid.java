@@ -124,12 +124,13 @@ record GribGrid(ByteBuffer section) implements GribField.Grid {
                 .toArray();
     }
 
+    /** A basic angle of 0, or a missing one, stands for 1, and such subdivisions for a million. */
     private double degrees(int offset) {
         int basicAngle = section.getInt(38);
         int subdivisions = section.getInt(42);
         return (double) signed(section.getInt(offset))
                 * Math.max(1, basicAngle)
-                / (basicAngle > 0 && subdivisions > 0 ? subdivisions : 1e6);
+                / (subdivisions > 0 ? subdivisions : 1e6);
     }
 
     private int template() {

@@ -1,13 +1,16 @@
 package org.trixel.formats.read.projection;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.locationtech.proj4j.ProjCoordinate;
 import org.locationtech.proj4j.datum.Ellipsoid;
 import org.locationtech.proj4j.proj.ExtendedTransverseMercatorProjection;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.formats.read.python.DatumShift;
 import ucar.unidata.geoloc.Earth;
 import ucar.unidata.geoloc.LatLonPoint;
 import ucar.unidata.geoloc.LatLonPointImpl;
@@ -46,9 +49,21 @@ public final class GridMapping {
         name = attributes.text("grid_mapping_name");
     }
 
+    public boolean isGeographic() {
+        return name.equals("latitude_longitude");
+    }
+
+    /** Empty if its datum is known to need none. A rotated pole and a view from space have no surveyed datum. */
+    public Optional<DatumShift> shift() throws IOException {
+        return name.equals(ROTATED_POLE) || name.equals(GEOSTATIONARY) ? Optional.empty() : DatumShift.of(attributes);
+    }
+
     public InverseProjection projection() {
         if (optional("longitude_of_prime_meridian") != 0 || optional("north_pole_grid_longitude") != 0) {
             throw unsupported("has a meridian of its own");
+        }
+        if (isGeographic()) {
+            return (longitude, latitude) -> new InverseProjection.Position(latitude, longitude);
         }
         if (name.equals(GEOSTATIONARY)) {
             return geostationary();
@@ -87,7 +102,7 @@ public final class GridMapping {
 
     private double divisor(String units) {
         boolean isKilometres = units.matches("km|kilomet(er|re)s?");
-        if (name.equals(ROTATED_POLE)) {
+        if (name.equals(ROTATED_POLE) || isGeographic()) {
             if (units.isEmpty() || units.startsWith("deg")) {
                 return 1;
             }

@@ -5,10 +5,12 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
 import java.util.function.Function;
 import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.python.DatumShift;
 
 /** The positions of a projected grid, as two arrays of (y, x) that are computed a row at a time when they are read. */
 public final class ProjectedChunks {
@@ -20,10 +22,13 @@ public final class ProjectedChunks {
     private record Row(ByteBuffer latitudes, ByteBuffer longitudes) {}
 
     private final InverseProjection projection;
+    private final Optional<DatumShift> shift;
     private final double[] eastings;
     private final LoadingCache<Integer, Row> rows;
 
-    public ProjectedChunks(InverseProjection projection, double[] eastings, double[] northings) {
+    public ProjectedChunks(
+            InverseProjection projection, Optional<DatumShift> shift, double[] eastings, double[] northings) {
+        this.shift = shift;
         this.projection = projection;
         this.eastings = eastings;
         rows = CacheBuilder.newBuilder()
@@ -43,10 +48,16 @@ public final class ProjectedChunks {
     private Row rowAt(double northing) {
         int bytes = eastings.length * Double.BYTES;
         var row = new Row(ByteBuffer.allocate(bytes), ByteBuffer.allocate(bytes));
-        for (double easting : eastings) {
-            InverseProjection.Position position = projection.positionOf(easting, northing);
-            row.latitudes().putDouble(position.latitude());
-            row.longitudes().putDouble(position.longitude());
+        double[] points = new double[2 * eastings.length];
+        for (int column = 0; column < eastings.length; column++) {
+            InverseProjection.Position position = projection.positionOf(eastings[column], northing);
+            points[2 * column] = position.latitude();
+            points[2 * column + 1] = position.longitude();
+        }
+        shift.ifPresent(datum -> datum.move(points));
+        for (int column = 0; column < eastings.length; column++) {
+            row.latitudes().putDouble(points[2 * column]);
+            row.longitudes().putDouble(points[2 * column + 1]);
         }
         return row;
     }

@@ -26,6 +26,9 @@ public record Reading(Map<ReadingKey, String> entries) {
     /** Stands, in a draft, for a choice that the user has yet to make. */
     public static final String OPEN = "?";
 
+    /** Is {@link #found} in the readings of datasets that were created after release 0.2. */
+    public static final String RULES = "rules";
+
     private static final Splitter ITEMS = Splitter.on(',').trimResults().omitEmptyStrings();
 
     /** Refuses unknown keys, unknown choices and open ones. */
@@ -100,6 +103,17 @@ public record Reading(Map<ReadingKey, String> entries) {
                         .collect(Collectors.joining(",")));
     }
 
+    /** What was noted of the sample file under this name. */
+    public Optional<String> found(String name) {
+        return Optional.ofNullable(pairs(ReadingKey.FOUND).get(asItem(name)));
+    }
+
+    public Reading withFound(String name, String value) {
+        Map<String, String> found = pairs(ReadingKey.FOUND);
+        found.put(asItem(name), value);
+        return with(ReadingKey.FOUND, found);
+    }
+
     Reading plus(ReadingKey key, List<String> more) {
         return with(
                 key,
@@ -157,6 +171,7 @@ public record Reading(Map<ReadingKey, String> entries) {
         String found = Objects.requireNonNullElse(rest.remove(ReadingKey.FOUND.toString()), "");
         return Stream.of(EMPTY.with(ReadingKey.FOUND, found).pairs(ReadingKey.FOUND), rest)
                 .flatMap(some -> some.entrySet().stream())
+                .filter(entry -> !entry.getKey().equals(RULES))
                 .map(entry -> entry.getKey() + ": " + entry.getValue())
                 .toList();
     }

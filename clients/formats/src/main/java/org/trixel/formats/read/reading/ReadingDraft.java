@@ -42,6 +42,11 @@ public final class ReadingDraft {
         settled = settled.with(key, pairs);
     }
 
+    /** Keeps a fact of the sample file, to which later files are held. */
+    public void note(String name, String value) {
+        settled = settled.withFound(name, value);
+    }
+
     /** For a doubt that no entry can be proposed for. */
     public void ask(String doubt) {
         doubts.add(doubt);

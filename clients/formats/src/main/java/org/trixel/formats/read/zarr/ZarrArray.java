@@ -73,6 +73,8 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
 
     static ArrayAttributes attributesOf(JsonNode object) {
         var values = new HashMap<String, List<Object>>();
+        JsonNode types = object.path(object.has("_nczarr_attr") ? "_nczarr_attr" : "_NCZARR_ATTR")
+                .path("types");
         for (var entry : object.properties()) {
             JsonNode value = entry.getValue();
             Stream<JsonNode> parts = value.isArray() ? value.valueStream() : Stream.of(value);
@@ -82,7 +84,8 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
                     isNested
                             ? ArrayAttributes.UNREADABLE
                             : parts.filter(part -> part.isValueNode() && !part.isNull())
-                                    .<Object>map(part -> part.isNumber() ? part.numberValue() : part.asText())
+                                    .<Object>map(part -> valueOf(
+                                            part, types.path(entry.getKey()).asText()))
                                     .toList());
         }
         Matcher epsg = Pattern.compile(".*/EPSG/0/(\\d{1,6})")
@@ -91,6 +94,18 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
             values.put(ArrayAttributes.EPSG, List.of(Integer.valueOf(epsg.group(1))));
         }
         return new ArrayAttributes(values);
+    }
+
+    /** netCDF-C writes the float 150 as JSON's 150, and keeps its type apart. */
+    private static Object valueOf(JsonNode part, String netcdfType) {
+        if (!part.isNumber()) {
+            return part.asText();
+        } else if (netcdfType.endsWith("f4")) {
+            return part.floatValue();
+        } else if (netcdfType.endsWith("f8")) {
+            return part.doubleValue();
+        }
+        return part.numberValue();
     }
 
     /** None is zero, as zarr-python reads it. */

@@ -5,12 +5,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
@@ -23,6 +25,7 @@ import org.trixel.formats.read.array.UnreadableFile;
  */
 public final class ZarrStore {
     private static final int MAX_GROUP_DEPTH = 16;
+    private static final Pattern GDAL_SYSTEM = Pattern.compile("(?:ID\\[\"EPSG\",(\\d{1,6})]])?</SRS>");
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
@@ -46,6 +49,7 @@ public final class ZarrStore {
         store.addGroup(root, "/", 0);
         store.checkComplete();
         store.settleDefaultFills();
+        store.addGdalsCoordinateSystem();
         return new ArrayFile(store.isVersion3 ? "Zarr v3" : "Zarr v2", store.arrays, () -> store.groups, () -> {});
     }
 
@@ -83,6 +87,28 @@ public final class ZarrStore {
                             == 0
                     ? array.with(array.attributes().without(ArrayAttributes.ZARR_FILL))
                     : array);
+        }
+    }
+
+    /** GDAL keeps that of a raster of several bands in a file of its own. */
+    private void addGdalsCoordinateSystem() throws IOException {
+        Path sidecar = root.resolve("pam.aux.xml");
+        if (!Files.exists(sidecar)) {
+            return;
+        }
+        List<Integer> codes = GDAL_SYSTEM
+                .matcher(Files.readString(sidecar, StandardCharsets.ISO_8859_1))
+                .results()
+                .map(found -> found.group(1) == null ? 0 : Integer.parseInt(found.group(1)))
+                .distinct()
+                .toList();
+        if (codes.size() == 1) {
+            var system = new ArrayAttributes(Map.of("_CRS", ArrayAttributes.UNREADABLE))
+                    .with(ArrayAttributes.EPSG, codes.getFirst());
+            arrays.replaceAll(array ->
+                    array.dimensions().size() == 3 && !array.attributes().has("_CRS")
+                            ? array.with(array.attributes().overriddenBy(system))
+                            : array);
         }
     }
 

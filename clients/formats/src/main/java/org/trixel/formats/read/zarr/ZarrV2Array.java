@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,20 +36,37 @@ record ZarrV2Array(Path folder, JsonNode metadata, JsonNode attributes) implemen
     /** xarray and GDAL keep {@code _FillValue} as the fill value. But 0 is Zarr's own default, and 1 that of "ones". */
     @Override
     public ArrayAttributes attributesWithFill() {
-        ArrayAttributes given = ZarrArray.attributesOf(attributes);
+        ArrayAttributes given = typedAttributes();
         JsonNode fill = metadata.path("fill_value");
+        // netCDF-C writes only six digits of its default fill. Unwritten chunks hold those, and written ones all
+        // digits.
+        if (fill.floatValue() == NETCDF_DEFAULT_FILL) {
+            var marks = new ArrayList<>(given.values().getOrDefault("missing_value", List.of()));
+            marks.addAll(List.of(fill.doubleValue(), (double) NETCDF_DEFAULT_FILL));
+            return given.overriddenBy(new ArrayAttributes(Map.of("missing_value", marks)));
+        }
         if (given.has("_FillValue") || !(fill.isNumber() || fill.isTextual())) {
             return given;
         }
         if (fill.isTextual()) {
             return given.with("_FillValue", fill.asText());
         }
-        // netCDF-C writes only six digits of its default fill, which is missing in any array without a fill of its own.
-        if (fill.floatValue() == NETCDF_DEFAULT_FILL) {
-            return given;
-        }
         ArrayAttributes marked = given.with(ArrayAttributes.ZARR_FILL, fill.numberValue());
         return fill.asDouble() == 0 || fill.asDouble() == 1 ? marked : marked.with("_FillValue", fill.numberValue());
+    }
+
+    private ArrayAttributes typedAttributes() {
+        ArrayAttributes given = ZarrArray.attributesOf(attributes);
+        boolean isPacked = type().filter(type -> !type.isFloat()).isPresent()
+                && (given.has("scale_factor") || given.has("add_offset"));
+        boolean hasWholeFloatBound = Stream.of("valid_range", "valid_min", "valid_max")
+                .filter(name -> attributes.path(name).isIntegralNumber()
+                        || attributes.path(name).valueStream().anyMatch(JsonNode::isIntegralNumber))
+                .anyMatch(name -> given.values().getOrDefault(name, List.of()).stream()
+                        .allMatch(bound -> bound instanceof Float || bound instanceof Double));
+        return isPacked && hasWholeFloatBound
+                ? given.with(ArrayAttributes.MISREAD, "tested the valid range on the packed numbers")
+                : given;
     }
 
     @Override

@@ -5,6 +5,11 @@
 #   grid           positions that run along time are a grid's, even in a file of one step
 #   stamps-ends    means may be stamped with the end of their periods
 #   accumulations  variables that are sums over time, though nothing in the file says so
+#   signed-totals  running totals of what may be negative, so that a fall is no new start
+#   BUCKET_MM, BUCKET_J, PREC_ACC_DT   the totals that WRF empties as that global attribute says
+#   marks          words of attributes that may mark missing cells. Unless it is read, such an attribute is asked about,
+#                  whatever list it is on.
+#   no-marks       words that make it a count of missing cells, or the mark of a source that was converted
 #   text-times     the array of text that gives the times, in a file without a time coordinate
 #
 # The other lists are of names that raise no doubt. A name that is on no list is asked about, so a gap here costs a
@@ -20,8 +25,11 @@
 #   varying        global numbers and described scalars that may differ within a series, as `attributes` and `arrays` may
 
 - product: any
+  marks: [fill, "fillv*", "*fillvalue*", "*missing*", miss, "missval*", nodata*, no data, bad value*, bad data, undetect*, undef*, invalid*, blank, "null",
+    valid mini*, valid maxi*, valid low*, valid up*, valid high*, valid limit*]
+  no-marks: [percent*, pct, fraction, number, num, count, "n", pixels, lines, scans, statistics, grib*, orig*]
   attributes: [
-    # Other spellings of CF's, which are read as those.
+    # Other spellings of CF's. Those that are not read are among the `marks`.
     "*fill*", "*missing*", nodata*, no data, bad value, undetect, valid*, unsigned, flag*,
     # Statistics of the values, and how to show them.
     range, min, max, vmin, vmax, amin, amax, minimum, maximum, mean, average, median, std, stddev, stdev, deviation,
@@ -65,16 +73,18 @@
   text-times: [Times]
   varying: ["*"]
   reading:
-    # Each run's first step is zero, so no new start is missed.
-    restart: falls
     totals: {RAINC: running, RAINNC: running, RAINSH: running, SNOWNC: running, GRAUPELNC: running, HAILNC: running,
       I_RAINC: running, I_RAINNC: running, SFROFF: running, UDROFF: running, SFCEVP: running, POTEVP: running,
       ACSNOW: running, ACSNOM: running, ACRUNOFF: running, ACGRDFLX: running, ACHFX: running, ACLHF: running,
       ACSWUPT: running, ACSWUPTC: running, ACSWDNT: running, ACSWDNTC: running,
       ACSWUPB: running, ACSWUPBC: running, ACSWDNB: running, ACSWDNBC: running,
       ACLWUPT: running, ACLWUPTC: running, ACLWDNT: running, ACLWDNTC: running,
-      ACLWUPB: running, ACLWUPBC: running, ACLWDNB: running, ACLWDNBC: running,
-      PREC_ACC_C: per-step, PREC_ACC_NC: per-step, SNOW_ACC_NC: per-step}
+      ACLWUPB: running, ACLWUPBC: running, ACLWDNB: running, ACLWDNBC: running}
+  signed-totals: [ACHFX, ACLHF, ACGRDFLX, SFCEVP, POTEVP, UDROFF]
+  BUCKET_MM: [RAINC, RAINNC]
+  BUCKET_J: [ACSWUPT, ACSWUPTC, ACSWDNT, ACSWDNTC, ACSWUPB, ACSWUPBC, ACSWDNB, ACSWDNBC,
+    ACLWUPT, ACLWUPTC, ACLWDNT, ACLWDNTC, ACLWUPB, ACLWUPBC, ACLWDNB, ACLWDNBC]
+  PREC_ACC_DT: [PREC_ACC_C, PREC_ACC_NC, SNOW_ACC_NC]
 
 - product: NCEP Stage IV
   when: {title: Stage IV Quantitative Precipitation}
