@@ -35,6 +35,7 @@ _OPTIONS = [
 ]
 # A call's own thread reads its replies, which halves their cost. A ping is not read to its end, so it cannot have this.
 _WORK_OPTIONS = [*_OPTIONS, ("SingleThreadedUnaryStream", 1)]
+_WRITES = {"CancelJob", "ChangeRights", "CommitParts", "CreateDataset", "Delete", "Save"}
 _ERRORS = {
     grpc.StatusCode.INVALID_ARGUMENT: Refused,
     grpc.StatusCode.UNAUTHENTICATED: Refused,
@@ -76,7 +77,14 @@ class Node:
             raise self._error(failure) from None
         return self
 
+    def require_guards(self) -> None:
+        """Refuses a node of release 517434b7, which would take a request unguarded. It gives no size of site."""
+        if self.pong.format < 7 and not self.ping().pong.site_size:
+            raise older_release()
+
     def call(self, method: str, request: Message, reply: type[Reply]) -> Reply:
+        if method == "CreateDataset":
+            self.require_guards()
         replies: list[Reply] = []
         self.stream(method, request, reply, replies.append)
         return replies[-1]
@@ -102,7 +110,9 @@ class Node:
                 accept(message)
                 watch.waiting_since = time.monotonic()
         except grpc.RpcError as failure:
-            raise watch.error or self._error(failure) from None
+            error = watch.error or self._error(failure)
+            error.may_have_written = method in _WRITES and isinstance(error, Unavailable) and error.retry_after is None
+            raise error from None
         finally:
             watch.has_ended.set()
             call.cancel()
@@ -172,6 +182,7 @@ class _Watch(threading.Thread):
             raise Unavailable("NODE_UNREACHABLE", f"Node {self._node.address} has stopped answering.")
         try:
             ping.result()
-        except Error:
-            if self.waiting_since == since:
+        except Error as error:
+            # A node that refuses the token is alive, and may yet report a write that began in time.
+            if self.waiting_since == since and error.code != "BAD_TOKEN":
                 raise

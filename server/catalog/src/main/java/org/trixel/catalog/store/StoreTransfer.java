@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.trixel.model.file.DurableFiles;
 
 /**
  * A temporary folder with the files of a whole RocksDB database, on their way to or from a peer in a state transfer. It
@@ -45,14 +46,23 @@ record StoreTransfer(Path folder) implements AutoCloseable {
         Files.write(Files.createDirectories(folder).resolve(file), part, CREATE, APPEND);
     }
 
-    /** Makes the files durable, and reads some rows. The sender has read no checksum, so all are checked here. */
+    /** Makes the files durable, checks them, and reads some rows. */
     List<Optional<byte[]>> finish(StoreKey... rows) throws IOException {
         for (Path file : MoreFiles.listFiles(folder)) {
             try (FileChannel written = FileChannel.open(file, WRITE)) {
                 written.force(true);
             }
         }
-        DurableFile.syncFolder(folder);
+        DurableFiles.sync(folder);
+        try {
+            return verify(rows);
+        } catch (RocksDBException e) {
+            throw new IOException("The copy of the catalog is corrupt: " + e.getMessage(), e);
+        }
+    }
+
+    /** Checks every checksum, and reads some rows. */
+    List<Optional<byte[]>> verify(StoreKey... rows) throws RocksDBException {
         try (Options options = new Options().setMergeOperatorName(WriteCount.OPERATOR);
                 RocksDB database = RocksDB.openReadOnly(options, folder.toString())) {
             database.verifyChecksum();
@@ -62,8 +72,6 @@ record StoreTransfer(Path folder) implements AutoCloseable {
                 values.add(Optional.ofNullable(database.get(row.bytes())));
             }
             return values;
-        } catch (RocksDBException e) {
-            throw new IOException("The copy of the catalog is corrupt: " + e.getMessage(), e);
         }
     }
 

@@ -18,7 +18,9 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.JobRequest;
+import org.trixel.protocol.v1.JobStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SubmitRequest;
 
@@ -75,6 +77,7 @@ public final class CoordinatorRole implements AutoCloseable {
                                 SubmitRequest::getId,
                                 _ -> CrashGuard.MAX_CRASH_AGE,
                                 (caller, request, replies) -> replies.accept(calls.submit(caller, request))))
+                .changing()
                 .limitedAs(RequestClass.JOB)
                 .checkedBy(JobRequests::check);
         routes.stream(
@@ -100,9 +103,19 @@ public final class CoordinatorRole implements AutoCloseable {
                 .limitedAs(RequestClass.SURVEY)
                 .checkedBy(JobRequests::check);
         routes.unaryFor(ClientsGrpc.getCancelJobMethod(), CLIENT, submitted::cancel)
+                .changing()
                 .checkedBy(JobRequests::check);
         routes.unary(PeersGrpc.getReportJobsMethod(), PEER, coordinator.states()::report);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
+    }
+
+    /** Lists a job as running during some work that it is not done without, and as failed if that throws. */
+    public void complete(JobRecord job, Runnable work) {
+        try (JobStates.Work begun = coordinator.states().begin(job)) {
+            begun.setOutcome(JobStatus.State.FAILED);
+            work.run();
+            begun.setOutcome(JobStatus.State.DONE);
+        }
     }
 
     public void report(MetricSink metrics) {

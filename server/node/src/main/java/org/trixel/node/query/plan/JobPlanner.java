@@ -190,7 +190,8 @@ public final class JobPlanner {
                 .setSnapshot(snapshot.orElseGet(catalog.view()::version))
                 .setHasFormat7(catalog.view().format() >= 7)
                 .build();
-        Job job = memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, readable));
+        Job job = memory.parse(
+                record.getUser(), record.getSerializedSize(), () -> bind(record, /* isConfirmed= */ false, readable));
         List<String> ids = job.datasets()
                 .map(Dataset::id)
                 .distinct()
@@ -211,7 +212,7 @@ public final class JobPlanner {
     /** Returns the plan for a guess at a job's record. This node must have seen the snapshot. */
     public JobPlan of(Checked guess) {
         JobPlan plan = draft(guess);
-        // A large record's reference leaves out its text, so a guess would pass for the confirmed job of that id.
+        // A large record's reference leaves out its text, so peers could not plan a guess from it.
         return JobPlan.isSentWhole(guess.record()) ? smallPlans.get(guess.record(), _ -> plan) : plan;
     }
 
@@ -245,8 +246,9 @@ public final class JobPlanner {
         }
         JobPlan known = largePlans.get(reference);
         JobPlan plan = known != null ? known : ofId(new JobId(reference.getId()), PEER_WAIT);
-        if (plan.snapshot() != reference.getSnapshot()) {
-            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node knows the job at another snapshot.");
+        if (plan.snapshot() != reference.getSnapshot()
+                || !(reference.getSha256().isEmpty() || reference.equals(plan.reference()))) {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node knows another job under that id.");
         }
         return plan;
     }
@@ -295,7 +297,8 @@ public final class JobPlanner {
     private Checked load(Synopsis synopsis, Supplier<JobRecord> whole, Map<String, Dataset> byName) {
         Checked checked = memory.parse(synopsis.user(), synopsis.bytes(), () -> {
             JobRecord record = whole.get();
-            return new Checked(record, bind(record, name -> Optional.ofNullable(byName.get(name))));
+            return new Checked(
+                    record, bind(record, /* isConfirmed= */ true, name -> Optional.ofNullable(byName.get(name))));
         });
         findReaches(checked);
         return checked;
@@ -312,8 +315,11 @@ public final class JobPlanner {
         }
     }
 
-    private Job bind(JobRecord record, Function<String, Optional<Dataset>> datasets) {
-        var formats = new JobFormats(catalog.view().formatOf(record.getSnapshot()), record.getHasFormat7() ? 7 : 6);
+    private Job bind(JobRecord record, boolean isConfirmed, Function<String, Optional<Dataset>> datasets) {
+        var formats = new JobFormats(
+                catalog.view().formatOf(record.getSnapshot()),
+                record.getHasFormat7() ? 7 : 6,
+                isConfirmed && !record.getHasFormat7());
         return Job.bind(JobSpec.parse(record.getText()).in(formats), record.getRegions(), datasets);
     }
 
