@@ -4,10 +4,15 @@ import json
 import re
 import shutil
 
+import numpy as np
+import pandas as pd
 import pytest
+import xarray as xr
 from playwright.sync_api import expect, sync_playwright
 
-from harness.notebook_data import box
+from harness import notebook_data
+from harness.console import LABELS_OUTSIDE, assert_drawn, survey
+from harness.notebook_data import LATITUDE, LONGITUDE, box, grid
 from harness.web import request, status
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
@@ -24,6 +29,24 @@ expect.set_options(timeout=120_000)
 @pytest.fixture(scope="module")
 def cluster_options():
     return {"sites": 2, "nodes_per_site": 1}
+
+
+@pytest.fixture(scope="module")
+def data():
+    y, x = np.mgrid[:12, :20]
+    sheared = {"lat": (("y", "x"), y + x / 4, LATITUDE), "lon": (("y", "x"), 170 + x - y / 4, LONGITUDE)}
+    ends = pd.to_datetime(["2015-02-01", "2015-03-01"])
+    means = grid(4, ["2m-temp"], [0, 1], [0, 1], time=ends).fillna(1)
+    means["2m-temp"].attrs["cell_methods"] = "time: mean"
+    means["time_bnds"] = ("time", "nv"), np.stack([ends - pd.offsets.MonthBegin(), ends], axis=1)
+    means.time.attrs["bounds"], means.time.encoding["units"] = "time_bnds", "days since 2015-01-01"
+    return notebook_data.datasets() | {
+        "globe": grid(1, ["v"], np.arange(-89, 90, 2), np.arange(-179, 180, 2)),
+        "pacific": grid(2, ["v"], np.arange(-10, 11, 2), np.arange(160, 201, 2)),
+        "sea": xr.Dataset({"v": (("y", "x"), 1.0 * x)}, sheared),
+        "gappy": grid(3, ["v"], [0, 1], [0, 1], time=pd.date_range("2015-01-01", periods=11)[[0, 1, 2, 9, 10]]),
+        "means": means,
+    }
 
 
 @pytest.fixture(scope="module")
@@ -61,8 +84,25 @@ def fact(page, name):
 
 def run(page, **changes):
     page.get_by_role("link", name="New job").click()
-    page.get_by_role("textbox").fill(json.dumps(JOB | changes))
+    page.get_by_role("textbox").fill(json.dumps({key: value for key, value in (JOB | changes).items() if value}))
     page.get_by_role("button", name="Run").click()
+
+
+def draw(page, dataset, value, **group):
+    job = {"from": dataset, "group": group, "compute": {"m": value}}
+    run(page, time=None, **job)
+    page.get_by_label("Variable").wait_for()
+    return job
+
+
+def test_the_next_user_of_a_tab_finds_nothing_of_the_last(page, cluster):
+    run(page, where="lat > 12.3456")
+    expect(fact(page, "Job")).to_be_visible()
+    page.get_by_role("button", name="Sign out").click()
+    assert page.evaluate("location.hash + Object.values(sessionStorage).join('')") == ""
+    sign_in(page, cluster.env()["TRIXEL_TOKEN"])
+    page.get_by_role("link", name="New job").click()
+    assert "12.3456" not in page.get_by_label("Job").input_value()
 
 
 def test_a_false_token_is_refused_and_forgotten(page):
@@ -103,8 +143,122 @@ def test_a_trixel_is_drawn_where_its_cells_are(page):
     run(page, group={"trixel": 5}, compute={"north": "mean(lat)"})
     page.get_by_label("Map").hover()
     expect(page.locator(".reading")).to_have_text(re.compile(r"^4[3-6]\b"))
-    inside = "async () => d3.geoContains((await import('./console/shapes.js')).trixel(62), [10, 10])"
+    inside = "async () => d3.polygonContains((await import('./console/shapes.js')).trixel(62), [10, 10])"
     assert page.evaluate(inside)
+
+
+@pytest.mark.parametrize("group", [{"degrees": 10}, {"degrees": 25}, {"degrees": 110}, {"grid": "model"}], ids=str)
+def test_each_box_has_the_colour_of_its_value(page, store, group):
+    result = store.query(draw(page, "globe", "mean(lon + 2 * lat)", **group)).compute().m
+
+    def value_at(lat, lon):
+        if size := group.get("degrees"):
+            return result.values[int((lat + 90) // size), int((lon + 180) // size)]
+        return result.sel(lat=lat, method="nearest").values[np.argmax(np.cos(np.radians(result.lon.values - lon)))]
+
+    places = survey(page)
+    assert_drawn(places)
+    expected = [value_at(90 - 180 * place.y, 360 * place.x - 180) for place in places]
+    np.testing.assert_allclose([place.read for place in places], expected, rtol=1e-5)
+
+
+@pytest.mark.parametrize("level", [0, 1, 3])
+def test_each_trixel_has_the_colour_of_its_value(page, store, level):
+    result = store.query(draw(page, "globe", "mean(lon + 2 * lat)", trixel=level)).compute().m
+    places = survey(page)
+    assert_drawn(places)
+    assert all(np.isclose(result, place.read, rtol=1e-5).any() for place in places)
+    errors = [abs(place.read - 360 * (place.x - place.y)) for place in places if 0.2 < place.y < 0.8]
+    assert max(errors) < 250 / 2**level
+
+
+@pytest.mark.parametrize("dataset", ["pacific", "sea"])
+def test_a_grid_across_the_date_line_is_drawn_only_there(page, store, dataset):
+    result = store.query(draw(page, dataset, "mean(if(lon < 0, lon + 360, lon))", grid=dataset)).compute().m
+    places = [place for place in survey(page) if place.drawn is not None]
+    assert_drawn(places)
+    assert all(np.isclose(result, place.read, rtol=1e-5).any() for place in places)
+    assert np.corrcoef([(place.x, place.read) for place in places], rowvar=False)[0, 1] > 0.99
+
+
+@pytest.mark.parametrize("patch", [0, 500, -130_000_000])
+def test_a_small_patch_has_the_colour_that_the_legend_gives_its_value(page, patch):
+    draw(page, "globe", f"mean(if(lat > -50 and lat < -34 and lon > 64 and lon < 84, {patch}, 1))", degrees=2)
+    places = survey(page)
+    assert_drawn([place for place in places if place.read == patch])
+    assert_drawn([place for place in places if place.read == 1])
+    assert page.locator("svg.legend").evaluate(LABELS_OUTSIDE) == []
+
+
+def test_boxes_that_are_smaller_than_a_pixel_are_drawn(page):
+    draw(page, "globe", "max(1)", degrees=0.15)
+    count = (
+        "map => map.getContext('2d').getImageData(0, 0, 1600, 800).data.filter((v, i) => i % 4 == 0 && v > 99).length"
+    )
+    # Coastlines cover a few.
+    assert page.get_by_label("Map").evaluate(count) > 0.95 * 90 * 180
+
+
+def test_the_reading_follows_the_slider_and_an_empty_trixel_counts_zero(page):
+    run(page, time=["2015-01-29", "2015-01-31"], group={"trixel": 5, "time": "day"})
+    page.get_by_role("slider").focus()
+    page.get_by_label("Map").hover()
+    first = page.locator(".reading").inner_text()
+    page.keyboard.press("ArrowRight")
+    assert re.fullmatch(r"[1-9]\d*", page.locator(".reading").inner_text())
+    assert first == "0"
+
+
+@pytest.mark.parametrize("formula", ["* 130000000", "* -1e14", "* 1e-20", "/ 1000 + 1e9"])
+def test_the_labels_of_a_series_are_whole_and_distinct(page, formula):
+    run(page, group={"time": "day"}, compute={"m": f"mean(rain.rate) {formula}"})
+    assert page.locator("svg.chart").evaluate(LABELS_OUTSIDE) == []
+    labels = page.locator("svg.chart text").all_text_contents()
+    assert len(set(labels)) == len(labels) > 5
+
+
+def test_a_series_by_step_shows_its_gaps(page):
+    job = {"from": "gappy", "time": ["2015-01-01", "2015-02-01"], "compute": {"n": "count(gappy.v)"}}
+    run(page, group={"time": "step"}, **job)
+    moves = re.findall(r"([ML])([\d.]+)", page.locator("svg.chart > path").get_attribute("d"))
+    assert "".join(move for move, _ in moves) == "MLLML"
+    steps = np.diff([float(x) for _, x in moves])
+    np.testing.assert_allclose(steps / steps[0], [1, 1, 7, 1], rtol=1e-3)
+
+
+@pytest.mark.parametrize("action", ["Run", "Explain"])
+def test_a_refused_job_leaves_nothing_of_the_last(page, action):
+    draw(page, "globe", "mean(globe.v)", degrees=10)
+    page.get_by_role("textbox").fill("from: absent")
+    page.get_by_role("button", name=action).click()
+    expect(page.get_by_role("alert")).to_be_visible()
+    assert page.locator("main").locator("canvas, dl, progress").count() == 0
+    assert page.locator("main").get_by_role("button").all_inner_texts() == ["Run", "Explain"]
+
+
+def test_a_job_that_fails_has_no_progress_bar(page):
+    page.evaluate("location.hash = '#jobs/' + crypto.randomUUID()")
+    expect(page.get_by_role("alert")).to_be_visible()
+    assert page.get_by_role("progressbar").count() == 0
+
+
+def test_the_first_job_on_means_with_an_odd_name_scans_their_first_step(page):
+    page.get_by_role("link", name="means").click()
+    expect(page.get_by_role("heading", name="means")).to_be_visible()
+    page.get_by_role("link", name="Start a job").click()
+    page.get_by_role("button", name="Run").click()
+    expect(fact(page, "Cells scanned").or_(page.get_by_role("alert"))).to_be_visible()
+    assert fact(page, "Cells scanned").all_inner_texts() == ["4"]
+
+
+def test_the_tile_map_gives_up_an_earlier_date(page):
+    page.get_by_role("link", name="Tiles").click()
+    page.get_by_label("Date").wait_for()
+    page.evaluate("() => { signals = []; fetch = (_, { signal }) => new Promise(() => signals.push(signal)); }")
+    page.get_by_label("Date").fill("2015-01-30")
+    page.get_by_label("Date").fill("2001-01-01")
+    assert page.evaluate("signals.map(signal => signal.aborted)") == [True, False]
+    assert page.get_by_role("cell").count() == 0
 
 
 def test_a_series_is_a_line(page):
@@ -139,6 +293,21 @@ def test_nodes_and_links(page, cluster):
     page.get_by_role("link", name="Nodes").click()
     expect(fact(page, "Nodes")).to_have_text("2 up, 0 down")
     expect(page.get_by_role("row").last).to_have_text(re.compile(rf"{cluster.sites()[1]}\d+ ms.* [kM]B"))
+
+
+def test_nodes_shows_a_dead_site_a_drained_node_and_what_is_at_risk(page):
+    def worsen(route):
+        reply = route.fetch().json()
+        reply["nodes"][0] |= {"draining": True, "slots": 0, "voter": False}
+        reply["nodes"][1]["up"] = False
+        reply["risk"]["belowCopyRule"] = 0.5
+        route.fulfill(body=json.dumps(reply) + "\n")
+
+    page.route("**/api/Status", worsen)
+    page.get_by_role("link", name="Nodes").click()
+    expect(fact(page, "Nodes")).to_have_text("1 up, 1 down")
+    shown = page.locator("main").inner_text()
+    assert all(words in shown for words in ("50% of tiles", "drained", "no answer")) and " ms" not in shown
 
 
 def test_its_calls_need_a_token_and_a_sound_request(cluster):

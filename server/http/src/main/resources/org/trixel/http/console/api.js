@@ -1,4 +1,5 @@
 // Calls the node that served the page. Messages are those of client.proto, in protobuf's JSON.
+import { showError } from "./dom.js";
 
 let calls = new AbortController();
 
@@ -7,10 +8,14 @@ export const session = {
   get token() {
     return sessionStorage.getItem("token");
   },
+  /** Forgets all that the tab has kept for its last user. */
   set token(text) {
+    sessionStorage.clear();
     sessionStorage.setItem("token", text);
   },
+  /** Leaves nothing of the calls so far: no later reply, and no error. */
   endCalls() {
+    showError("");
     calls.abort();
     calls = new AbortController();
   },
@@ -31,14 +36,19 @@ export async function request(path, options) {
 }
 
 export async function* stream(method, message = {}) {
+  const { signal } = calls;
   const response = await request(`api/${method}`, { method: "POST", body: JSON.stringify(message) });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   for (let read = await reader.read(); !read.done; read = await reader.read()) {
     const lines = (rest + read.value).split("\n");
     rest = lines.pop();
-    for (const line of lines) yield checked(JSON.parse(line));
+    for (const line of lines) {
+      signal.throwIfAborted();
+      yield checked(JSON.parse(line));
+    }
   }
+  signal.throwIfAborted();
 }
 
 export async function call(method, message) {

@@ -69,15 +69,8 @@ function variableRow({ name, units }, metadata) {
 
 function coverageMap([south, north, west, east]) {
   // A single station must be seen too.
-  const margin = west <= east && east - west < 2 ? 1 : 0;
+  const [up, out] = [north - south < 2 ? 1 : 0, west <= east && east - west < 2 ? 1 : 0];
   const map = worldMap();
-  map.show({
-    paint(context, path) {
-      context.beginPath();
-      path(box(south - margin, north + margin, west - margin, east + margin));
-      Object.assign(context, { fillStyle: "#38a3c955", strokeStyle: "#14739b", lineWidth: 3 }).fill();
-      context.stroke();
-    },
-  });
+  map.show({ paint: ({ fillRing }) => fillRing(box(south - up, north + up, west - out, east + out), "#38a3c955", "#14739b", 3) });
   return map.node;
 }

@@ -12,6 +12,7 @@ export const note = (text) => element("p", { className: "note" }, text);
 export const controls = (...children) => element("div", { className: "controls" }, ...children);
 export const button = (text, onclick, className = "") => element("button", { onclick, className }, text);
 export const verdict = (isGood, text) => element("span", { className: isGood ? "good" : "bad" }, text);
+export const showError = (text) => Object.assign(document.querySelector("[role=alert]"), { textContent: text, hidden: !text });
 
 export function table(headings, rows) {
   const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));

@@ -25,8 +25,14 @@ export async function editorPage(page, dataset) {
   const submission = () => ({ id: crypto.randomUUID(), text: text.value, user: "console", ...TIMEOUT });
   const cancel = Object.assign(button("Cancel"), { hidden: true });
 
-  async function run() {
+  function clear() {
     session.endCalls();
+    cancel.hidden = true;
+    for (const part of [counters, picture, address]) part.replaceChildren();
+  }
+
+  async function run() {
+    clear();
     const { job, zarrUrl } = await call("Submit", { ...submission(), detached: true });
     address.replaceChildren(controls(button("Copy Zarr address", () => navigator.clipboard.writeText(zarrUrl))));
     Object.assign(cancel, { hidden: false, onclick: () => call("CancelJob", { job, ...TIMEOUT }) });
@@ -34,6 +40,7 @@ export async function editorPage(page, dataset) {
   }
 
   async function explain() {
+    clear();
     const plan = await call("Explain", submission());
     counters.replaceChildren(
       facts({
@@ -52,15 +59,18 @@ export async function editorPage(page, dataset) {
   );
 }
 
-function exampleFor({ dataset, times }) {
+function exampleFor({ dataset, coverage }) {
+  const times = coverage?.jobTimes;
   const [{ name, dimensions }] = dataset.variables;
   const start = times && Math.floor(times.start / DAY) * DAY;
-  const levels = dimensions.map((dimension) => `${dimension.name}: ${dimension.values[0]}`).join(", ");
+  const variable = /^\w+$/.test(name) ? name : name.includes('"') ? `'${name}'` : `"${name}"`;
+  const yaml = (text) => (/^\w[\w.()"-]*$/.test(text) ? text : JSON.stringify(text));
+  const levels = dimensions.map((dimension) => `${yaml(dimension.name)}: ${dimension.values[0]}`).join(", ");
   return [
     `from: ${dataset.name}`,
     times && `time: [${[start, start + DAY].map((day) => format.time(day, dataset.calendar)).join(", ")}]`,
     levels && `select: {${dataset.name}: {${levels}}}`,
     "group: {degrees: 1}",
-    `compute:\n  mean: mean(${dataset.name}.${name})\n`,
+    `compute:\n  mean: ${yaml(`mean(${dataset.name}.${variable})`)}\n`,
   ].filter(Boolean).join("\n");
 }

@@ -3,6 +3,8 @@
 const DAY = 86_400_000;
 
 export const count = d3.format(",");
+/** For the round numbers along an axis, which may differ only in a late digit. */
+export const tick = d3.format(",.15~g");
 export const bytes = (size) => d3.format(".3~s")(size).replace(/[kMGTP]?$/, " $&B");
 export const number = (value) => (Number.isNaN(value) ? "missing" : d3.format(Number.isInteger(value) ? "d" : ".6~g")(value));
 

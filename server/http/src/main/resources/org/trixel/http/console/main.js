@@ -1,7 +1,7 @@
 // Signs the user in, and shows the page that the address names.
 import { call, session } from "./api.js";
 import { datasetsPage } from "./datasets.js";
-import { element, panel } from "./dom.js";
+import { element, panel, showError } from "./dom.js";
 import { editorPage } from "./editor.js";
 import { jobsPage } from "./jobs.js";
 import { nodesPage } from "./nodes.js";
@@ -14,7 +14,6 @@ const PAGES = new Map([
   ["#tiles", tilesPage],
   ["#nodes", nodesPage],
 ]);
-const banner = document.querySelector("[role=alert]");
 
 async function show() {
   session.endCalls();
@@ -44,19 +43,18 @@ function signInPage(page) {
 
 function signOut() {
   session.token = "";
+  history.replaceState(null, "", location.pathname);
   show();
 }
 
 // Every failure that a page does not handle ends here.
 addEventListener("unhandledrejection", (event) => {
-  if (event.reason.name !== "AbortError") {
-    banner.textContent = event.reason.message;
-    banner.hidden = false;
-  }
   if (event.reason.code === "BAD_TOKEN") signOut();
+  if (event.reason.name !== "AbortError") showError(event.reason.message);
   if (event.reason.code) event.preventDefault();
 });
-addEventListener("click", (event) => (banner.hidden ||= event.target.matches("a, button")), { capture: true });
+// The browser may bring back a whole page that an earlier user left.
+addEventListener("pageshow", (event) => event.persisted && show());
 addEventListener("hashchange", show);
 document.querySelector("#sign-out").onclick = signOut;
 show();

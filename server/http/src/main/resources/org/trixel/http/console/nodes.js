@@ -14,19 +14,28 @@ export async function nodesPage(page) {
     "Fully replicated": verdict(status.fullyReplicated, status.fullyReplicated ? "yes" : "no"),
     "Survives now": status.survives,
     Promised: status.promised,
+    "At risk": status.risk && verdict(!status.risk.belowCopyRule, riskOf(status.risk)),
   });
   const sites = d3.groups(status.nodes, (node) => node.site);
   page.append(
     sized("full", panel("Federation", summary)),
     ...sites.map(([site, nodes]) => panel(site, table(["Node", "Catalog", "State", "Stored"], nodes.map(nodeRow)))),
-    sized("full", links(metrics, sites.map(([site]) => site))),
+    sized("full", links(metrics, sites)),
   );
 }
 
+function riskOf({ belowCopyRule, withoutCopy }) {
+  const percent = (share) => `${Math.ceil(100 * share)}%`;
+  if (!belowCopyRule) return "nothing";
+  return `${percent(belowCopyRule)} of tiles have too few copies` + (withoutCopy ? `; ${percent(withoutCopy)} have no complete copy that is up` : "");
+}
+
 function nodeRow(node) {
+  const isNeeded = node.slots || node.voter || node.hasIdleSeat || (node.up && node.hasHintedCopies);
+  const leaving = !node.draining ? "" : isNeeded ? ", draining" : ", drained";
   const role = node.leader ? "leader" : node.voter ? "voter" : "";
   const trouble = troubleOf(node);
-  return [node.name, role, verdict(!trouble, trouble || "up"), node.up ? format.bytes(node.bytesStored) : ""];
+  return [node.name, role, verdict(!trouble, (trouble || "up") + leaving), node.up ? format.bytes(node.bytesStored) : ""];
 }
 
 function troubleOf(node) {
@@ -41,9 +50,9 @@ function links(metrics, sites) {
   const sample = (name) => metrics.split("\n").find((line) => line.startsWith(name + " "))?.split(" ")[1];
   const millis = (seconds) => (seconds ? `${Math.round(1000 * seconds)} ms` : "");
   const [, self, home] = metrics.match(/^trixel_node\{node="(.*?)".*site="(.*?)"/m);
-  const rows = sites.filter((site) => site !== home).map((site) => [
+  const rows = sites.filter(([site]) => site !== home).map(([site, nodes]) => [
     site,
-    ...["round_trip", "queue"].map((kind) => millis(sample(`trixel_link_${kind}_seconds{to="${site}"}`))),
+    ...["round_trip", "queue"].map((kind) => (nodes.some((node) => node.up) ? millis(sample(`trixel_link_${kind}_seconds{to="${site}"}`)) : "no answer")),
     ...CLASSES.map((kind) => format.bytes(sample(`trixel_link_sent_bytes_total{class="${kind}",to="${site}"}`) ?? 0)),
   ]);
   const headings = ["To", "Round trip", "Queue", "Sent for jobs", "for ingests", "for repair"];

@@ -53,70 +53,90 @@ function sliceOf(values, axes, picked) {
 function viewOf({ axes, coordinates, entries }) {
   const last = axes.at(-1);
   if (last.kind === "longitude" && axes.at(-2)?.kind === "latitude") return gridView(axes.at(-2), last, entries[0].values);
-  if (last.kind === "trixelLevel") return shapeView([last], Array.from(last.values, shapes.trixel));
-  if (last.kind === "curvilinear") {
-    return shapeView(axes.slice(-2), Array.from(coordinates.get("lon"), (lon, i) => shapes.point(lon, coordinates.get("lat")[i])));
-  }
+  if (last.kind === "trixelLevel") return trixelView(last);
+  if (last.kind === "curvilinear") return curvilinearView(axes.slice(-2), coordinates.get("lon"), coordinates.get("lat"));
   const along = axes.find((axis) => axis.values.length > 1);
   return along.kind === "regions" ? tableView(along) : lineView(along);
 }
 
-function shapeView(axes, cells) {
-  const map = worldMap(shapes.collection(cells));
-  return { axes, node: map.node, show: (values) => map.show(shapeLayer(cells, values, format.number)) };
+function trixelView(axis) {
+  const rings = Array.from(axis.values, shapes.trixel);
+  const spans = (i) => rings.map((ring) => d3.extent(ring, (place) => place[i]));
+  const map = worldMap(shapes.extentOf(spans(1), spans(0)));
+  return { axes: [axis], node: map.node, show: (values) => map.show(shapeLayer(rings, values, format.number)) };
 }
 
-function edgesOf({ values, details }) {
-  const half = (a, b) => (details.width / 1e6 || Math.abs(a - b) || 1) / 2;
-  const middles = d3.pairs(values, (a, b) => (a + b) / 2);
-  return [values[0] - half(values[0], values[1]), ...middles, values.at(-1) + half(values.at(-1), values.at(-2))];
+const readingOf = (lat, lon, value) => `lat ${format.number(lat)}, lon ${format.number(lon)}: ${format.number(value)}`;
+
+/** There may be millions of cells, so their rings are not kept. */
+function curvilinearView(axes, lons, lats) {
+  const ring = (i) => shapes.curvilinearCell(lons, lats, axes[1].values.length, i);
+  const spans = (centres) => Array.from(new Set(centres.filter(Number.isFinite).map(Math.floor)), (degree) => [degree, degree + 1]);
+  const map = worldMap(shapes.extentOf(spans(lats), spans(lons)));
+
+  function show(values) {
+    const colours = coloursFor(values);
+    function paint({ fillRing }) {
+      values.forEach((value, i) => Number.isNaN(value + lats[i]) || fillRing(ring(i), colours(value), colours(value)));
+    }
+    function describe([x, y]) {
+      const shrink = Math.cos((y * Math.PI) / 180);
+      const distance = ([lon, lat], i) => ((shapes.near(lons[i], lon) - lon) * shrink) ** 2 + (lats[i] - lat) ** 2;
+      const found = d3.minIndex(lons, (_, i) => distance([x, y], i));
+      const isWithin = ring(found).some((corner) => distance([x, y], found) <= distance(corner, found));
+      return isWithin ? readingOf(lats[found], lons[found], values[found]) : "";
+    }
+    map.show({ paint, describe, colours });
+  }
+  return { axes, node: map.node, show };
 }
 
 /** It starts on the part of the grid in which `sample`, any number of whole maps, has values. */
 function gridView(lat, lon, sample) {
-  const [lats, lons, rows, columns] = [edgesOf(lat), edgesOf(lon), lat.values.length, lon.values.length];
-  const span = (indexOf) => d3.extent(sample, (value, i) => (Number.isNaN(value) ? undefined : indexOf(i)));
-  const [south = 0, north = rows - 1] = span((i) => Math.floor(i / columns) % rows);
-  const [west = 0, east = columns - 1] = span((i) => i % columns);
-  const map = worldMap(shapes.box(lats[south], lats[north + 1], lons[west], lons[east + 1]));
+  const [rows, columns] = [shapes.rowSpans(lat), shapes.columnSpans(lon)];
+  const [rowOf, columnOf] = [(i) => rows[Math.floor(i / columns.length) % rows.length], (i) => columns[i % columns.length]];
+  const used = (spanOf) => [...sample.reduce((spans, value, i) => (Number.isNaN(value) ? spans : spans.add(spanOf(i))), new Set())];
+  const map = worldMap(shapes.extentOf(used(rowOf), used(columnOf)));
 
   function show(values) {
     const colours = coloursFor(values);
-    function paint(context, path) {
-      const projection = path.projection();
-      const pixels = (projection.scale() * Math.PI) / 180;
-      const ys = lats.map((edge) => Math.round(projection.translate()[1] - edge * pixels));
-      lon.values.forEach((centre, column) => {
-        const left = Math.floor(projection([centre, 0])[0] - (centre - lons[column]) * pixels);
-        const width = Math.ceil((lons[column + 1] - lons[column]) * pixels);
-        for (let row = 0; row < rows; row++) {
-          if (Number.isNaN(values[row * columns + column])) continue;
-          context.fillStyle = colours(values[row * columns + column]);
-          context.fillRect(left, ys[row + 1], width, ys[row] - ys[row + 1]);
-        }
-      });
+    function paint({ fillBox }) {
+      values.forEach((value, i) => Number.isNaN(value) || fillBox(rowOf(i), columnOf(i), colours(value)));
     }
     function describe([x, y]) {
-      const [row, column] = [d3.bisect(lats, y) - 1, d3.bisect(lons, x < lons[0] ? x + 360 : x) - 1];
-      if (!(row in lat.values && column in lon.values)) return "";
-      return `lat ${lat.label(row)}, lon ${lon.label(column)}: ${format.number(values[row * columns + column])}`;
+      const row = rows.findIndex(([south, north]) => south <= y && y < north);
+      const column = columns.findIndex(([west, east]) => (x - west + 720) % 360 < east - west);
+      return row < 0 || column < 0 ? "" : readingOf(lat.values[row], lon.values[column], values[row * columns.length + column]);
     }
     map.show({ paint, describe, colours });
   }
   return { axes: [lat, lon], node: map.node, show };
 }
 
+/** The indices of `places`, in runs that have no gap much longer than the usual one. */
+function runsOf(places) {
+  const usual = d3.median(d3.pairs(places, (a, b) => b - a));
+  const starts = d3.range(places.length).filter((i) => i === 0 || places[i] - places[i - 1] > 1.5 * usual);
+  return d3.pairs([...starts, places.length], d3.range);
+}
+
 function lineView(axis) {
+  const indices = d3.range(axis.values.length);
+  const places = axis.details.starts?.map(Number) ?? axis.details.values ?? indices;
+  const runs = axis.kind === "latitude" || axis.details.end ? [indices] : runsOf(places);
   const svg = d3.create("svg").attr("class", "chart").attr("viewBox", "0 0 800 380");
-  const x = d3.scaleLinear([0, axis.values.length - 1], [60, 750]);
-  svg.append("g").attr("transform", "translate(0,350)").call(d3.axisBottom(x).tickValues(x.ticks(5).filter(Number.isInteger)).tickFormat(axis.label));
-  const left = svg.append("g").attr("transform", "translate(60,0)");
+  const [bottom, left] = [svg.append("g").attr("transform", "translate(0,350)"), svg.append("g")];
   const line = svg.append("path").attr("fill", "none").attr("stroke", "#14739b").attr("stroke-width", 2).attr("stroke-linecap", "round");
 
   function show(values) {
-    const y = d3.scaleLinear(d3.extent(values), [350, 10]).nice();
-    left.call(d3.axisLeft(y));
-    line.attr("d", d3.line((_, i) => x(i), y).defined(Number.isFinite)(values));
+    const y = d3.scaleLinear(d3.extent(values.filter(Number.isFinite)), [350, 10]).nice();
+    const margin = Math.max(70, ...y.ticks().map((value) => 12 + 7 * format.tick(value).length));
+    const x = d3.scaleLinear(d3.extent(places), [margin, 730]);
+    const labelled = [0];
+    for (const i of indices) if (x(places[i]) - x(places[labelled.at(-1)]) > 130) labelled.push(i);
+    bottom.call(d3.axisBottom(x).tickValues(labelled.map((i) => places[i])).tickFormat((_, k) => axis.label(labelled[k])));
+    left.attr("transform", `translate(${margin},0)`).call(d3.axisLeft(y).tickFormat(format.tick));
+    line.attr("d", runs.map(d3.line((i) => x(places[i]), (i) => y(values[i])).defined((i) => Number.isFinite(values[i]))).join(""));
   }
   return { axes: [axis], node: svg.node(), show };
 }

@@ -11,10 +11,21 @@ const TOO_LARGE = "The result is too large to draw here. Fetch it with 'trixel r
 
 /** Fills two elements as the job goes on. */
 export async function follow(job, counters, picture, onLayout = () => {}) {
+  const bar = element("progress", { ariaLabel: "Progress" });
+  counters.replaceChildren(bar);
+  try {
+    const result = await fetchResult(job, bar, counters, onLayout);
+    picture.replaceChildren(result.fits ? plot(result) : note(TOO_LARGE));
+  } catch (error) {
+    bar.remove();
+    throw error;
+  }
+}
+
+async function fetchResult(job, bar, counters, onLayout) {
   const request = { job, ...TIMEOUT, catalogTimeoutMillis: TIMEOUT.timeoutMillis };
-  const [bar, obstacle, totals] = [element("progress", { ariaLabel: "Progress" }), note(""), element("div")];
-  counters.replaceChildren(bar, obstacle, totals);
-  picture.replaceChildren();
+  const [obstacle, totals] = [note(""), element("div")];
+  counters.append(obstacle, totals);
   const first = await Array.fromAsync(stream("Fetch", { ...request, only: {}, wantsHeader: true }));
   const { layout, chunking } = first.find((frame) => frame.layout);
   onLayout(layout);
@@ -31,7 +42,7 @@ export async function follow(job, counters, picture, onLayout = () => {}) {
   }
   bar.value = 1;
   result.finish();
-  picture.replaceChildren(result.fits ? plot(result) : note(TOO_LARGE));
+  return result;
 }
 
 function describe(job, layout, cells, usage) {
@@ -47,10 +58,10 @@ class Result {
   #blocks = [];
   #trixelGroups = 0;
 
-  constructor({ axes, header }) {
+  constructor({ axes, entries, header }) {
     this.coordinates = new Map(header.coordinates.map((each) => [each.name, float64s(each.values)]));
     this.axes = axes.map((axis, i) => this.#axis(header.dimensions[i].name, axis));
-    this.entries = header.entries.map((entry) => ({ name: entry.name, attributes: attributesOf(entry) }));
+    this.entries = header.entries.map((entry, i) => ({ name: entry.name, attributes: attributesOf(entry), whenEmpty: +entries[i].whenEmpty }));
   }
 
   #axis(name, message) {
@@ -78,7 +89,7 @@ class Result {
     if (trixels) trixels.values = Float64Array.from(new Set(this.#blocks.flatMap((block) => block.trixels))).sort();
     if (!this.fits) return;
     this.entries.forEach((entry, e) => {
-      entry.values = new Float64Array(this.#groups).fill(NaN);
+      entry.values = new Float64Array(this.#groups).fill(entry.whenEmpty);
       for (const block of this.#blocks) {
         const place = trixels
           ? (i) => block.periods[i] * trixels.values.length + d3.bisectLeft(trixels.values, +block.trixels[i])

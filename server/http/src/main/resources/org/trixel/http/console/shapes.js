@@ -1,4 +1,4 @@
-// Shapes on the sphere, as D3 takes them: GeoJSON whose rings run clockwise.
+// Where cells lie. A ring is a list of [lon, lat] in the plane of the map, so it has no other side for a fill to spill into.
 
 const [NORTH, X, Y, MINUS_X, MINUS_Y, SOUTH] = [[0, 0, 1], [1, 0, 0], [0, 1, 0], [-1, 0, 0], [0, -1, 0], [0, 0, -1]];
 const ROOTS = [
@@ -7,30 +7,98 @@ const ROOTS = [
 ];
 const DEGREES = 180 / Math.PI;
 
+export const GLOBE = { south: -90, north: 90, west: -180, east: 180 };
+
+/** The same meridian, within half a turn of another. */
+export const near = (lon, other) => lon - 360 * Math.round((lon - other) / 360);
+
+const placeOf = ([x, y, z], lon = 0) => [near(Math.atan2(y, x) * DEGREES, lon), Math.atan2(z, Math.hypot(x, y)) * DEGREES];
+
+function vectorOf(lon, lat) {
+  const [east, north] = [lon / DEGREES, lat / DEGREES];
+  return [Math.cos(north) * Math.cos(east), Math.cos(north) * Math.sin(east), Math.sin(north)];
+}
+
 function middle(a, b) {
   const sum = a.map((value, i) => value + b[i]);
   return sum.map((value) => value / Math.hypot(...sum));
+}
+
+/** Places along a great circle, with both its ends. A pole takes the longitude of the other end. */
+function arc(a, b, lon) {
+  const half = middle(a, b);
+  const [from, centre, to] = [a, half, b].map((each) => placeOf(each, lon));
+  if (Math.abs(a[2]) === 1 || Math.abs(b[2]) === 1) return [[centre[0], from[1]], [centre[0], to[1]]];
+  return Math.abs(from[0] - to[0]) < 2 ? [from, to] : [...arc(a, half, lon), ...arc(half, b, lon).slice(1)];
 }
 
 /** docs/mesh.md describes the ids. */
 export function trixel(id) {
   const digits = Number(id).toString(4);
   let [a, b, c] = ROOTS[parseInt(digits.slice(0, 2), 4) - 8];
+  const [lon] = placeOf(middle(a, c));
   for (const child of digits.slice(2)) {
     const [w0, w1, w2] = [middle(b, c), middle(a, c), middle(a, b)];
     [a, b, c] = [[a, w2, w1], [b, w0, w2], [c, w1, w0], [w0, w1, w2]][child];
   }
-  const ring = [a, c, b, a].map(([x, y, z]) => [Math.atan2(y, x) * DEGREES, Math.asin(z) * DEGREES]);
-  return { type: "Polygon", coordinates: [ring] };
+  return [...arc(a, b, lon), ...arc(b, c, lon), ...arc(c, a, lon)];
 }
 
-/** In degrees. It crosses the antimeridian if west > east. */
+/** It crosses the antimeridian if west > east. */
 export function box(south, north, west, east) {
-  const margin = 1e-4;
-  const extent = [[west + margin, Math.max(south, margin - 90)], [east + (west > east ? 360 : 0) - margin, Math.min(north, 90 - margin)]];
-  return d3.geoGraticule().extentMajor(extent).outline();
+  const end = west > east ? east + 360 : east;
+  return [[west, south], [west, north], [end, north], [end, south]];
 }
 
-export const point = (lon, lat) => ({ type: "Point", coordinates: [lon, lat] });
-export const collection = (geometries) => ({ type: "GeometryCollection", geometries });
-export const GLOBE = { type: "Sphere" };
+/** Cell `i` of a curvilinear grid. Along each axis, it reaches half way to its nearer neighbour. */
+export function curvilinearCell(lons, lats, columns, i) {
+  const centre = vectorOf(lons[i], lats[i]);
+  function reach(neighbours) {
+    const halves = neighbours.map((other) => vectorOf(lons[other], lats[other]).map((value, k) => (value - centre[k]) / 2));
+    return d3.least(halves, (half) => Math.hypot(...half) || NaN) ?? [0, 0, 0];
+  }
+  const along = reach([i - 1, i + 1].filter((other) => Math.floor(other / columns) === Math.floor(i / columns)));
+  const across = reach([i - columns, i + columns]);
+  return [[-1, -1], [-1, 1], [1, 1], [1, -1]].map(([u, v]) => placeOf(centre.map((value, k) => value + u * along[k] + v * across[k]), lons[i]));
+}
+
+/** The [start, end] of boxes of `width` microdegrees, each cut short at `limitAfter(start)`. */
+function boxSpans(centres, width, limitAfter) {
+  const starts = Array.from(centres, (centre) => Math.round(centre * 1e6 - width / 2));
+  return starts.map((start) => [start / 1e6, Math.min((start + width) / 1e6, limitAfter(start / 1e6))]);
+}
+
+/** `gaps[i]` is from centre `i` to the next, or undefined if their cells do not meet. */
+function cellSpans(centres, gaps) {
+  const least = d3.min(gaps) ?? 1;
+  return Array.from(centres, (centre, i) => [centre - (gaps.at(i - 1) ?? gaps[i] ?? least) / 2, centre + (gaps[i] ?? gaps.at(i - 1) ?? least) / 2]);
+}
+
+export function rowSpans({ values, details }) {
+  if (details.width) return boxSpans(values, details.width, () => 90);
+  const spans = cellSpans(values, [...d3.pairs(values, (a, b) => b - a), undefined]);
+  return spans.map(([south, north]) => [Math.max(south, -90), Math.min(north, 90)]);
+}
+
+/** Going round the Earth, columns can stop twice: where the axis ends, and where a grid ends that the axis begins inside. */
+export function columnSpans({ values, details }) {
+  if (details.width) return boxSpans(values, details.width, (west) => (west < 180 ? 180 : 540));
+  const gaps = d3.pairs([...values, values[0] + 360], (a, b) => b - a);
+  const ends = [gaps.length - 1, d3.maxIndex(gaps.slice(0, -1))];
+  const usual = d3.max(gaps.filter((_, i) => !ends.includes(i))) ?? (gaps.length > 1 ? d3.min(gaps) : 0);
+  return cellSpans(values, gaps.map((gap) => (gap > 1.5 * usual ? undefined : gap)));
+}
+
+/** A box round some spans of latitude and of longitude. It crosses the antimeridian if that makes it much narrower. */
+export function extentOf(rows, columns) {
+  if (!columns.length) return GLOBE;
+  const sorted = d3.sort(columns.map(([west, east]) => [near(west, 0), near(west, 0) + east - west]), ([west]) => west);
+  const [first, last] = [sorted[0][0], d3.max(sorted, ([, east]) => east)];
+  let [west, east] = last - first < 359 ? [first, last] : [-180, 180];
+  let reached = Math.max(first, last - 360);
+  for (const [start, end] of sorted) {
+    if (reached + 360 - start < Math.min(east - west, 300)) [west, east] = [start, reached + 360];
+    reached = Math.max(reached, end);
+  }
+  return { south: d3.min(rows, ([south]) => south), north: d3.max(rows, ([, north]) => north), west, east };
+}

@@ -1,5 +1,5 @@
 // The tile map, coloured by the tiles' sizes or by their load.
-import { call } from "./api.js";
+import { call, session } from "./api.js";
 import { choice, controls, element, facts, note, panel, sized, table } from "./dom.js";
 import * as format from "./format.js";
 import { shapeLayer, worldMap } from "./map.js";
@@ -18,9 +18,11 @@ export async function tilesPage(page) {
   let reply;
 
   function draw() {
+    if (!reply) return;
     const tiles = reply.leaves.map((leaf) => leaf.report);
     const greatest = d3.rollups(tiles, (same) => d3.max(same, measure.of), (each) => +each.tile.trixel).sort(([a], [b]) => a - b);
-    map.show(shapeLayer(greatest.map(([id]) => trixel(id)), greatest.map(([, value]) => value), measure.format));
+    const layer = shapeLayer(greatest.map(([id]) => trixel(id)), greatest.map(([, value]) => value), measure.format);
+    map.show({ ...layer, format: measure.format });
     const rows = d3.sort(tiles, (each) => -measure.of(each)).slice(0, ROWS)
       .map((each) => [each.tile.trixel, startOf(each.tile), ...MEASURES.map((column) => column.format(column.of(each)))]);
     summary.replaceChildren(
@@ -31,6 +33,10 @@ export async function tilesPage(page) {
   }
 
   async function load(day) {
+    session.endCalls();
+    reply = undefined;
+    map.show({ paint() {} });
+    summary.replaceChildren();
     const selection = Number.isFinite(day) ? { times: { start: day, end: day + 1 } } : {};
     reply = await call("ShowMap", { limit: LIMIT, selection });
     draw();
