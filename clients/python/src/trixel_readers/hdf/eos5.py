@@ -7,7 +7,7 @@ from typing import Any
 
 import h5py
 
-from trixel_readers.arrays import Array, ArrayFile, identifier, text
+from trixel_readers.arrays import Array, ArrayFile, aside, identifier, text
 from trixel_readers.hdf import products, structure
 
 
@@ -19,16 +19,19 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
     grids = structure.objects(metadata, "Grid")
     arrays = []
     for owner, grid in grids.items():
+        of_grid = aside(_own(file[f"HDFEOS/GRIDS/{owner}"])) if f"HDFEOS/GRIDS/{owner}" in file else {}
         for name, dimensions in structure.fields(grid).items():
             field = file.get(f"HDFEOS/GRIDS/{owner}/Data Fields/{name}")
             if field is not None:
                 along = tuple(structure.dimension(each, owner, len(grids)) for each in dimensions)
-                arrays.append(Array(identifier(name), along, field.shape, field.dtype, field.__getitem__, _own(field)))
+                own = _own(field) | of_grid
+                arrays.append(Array(identifier(name), along, field.shape, field.dtype, field.__getitem__, own))
         arrays += structure.place(grid, arrays, len(grids))
     further = file.get("HDFEOS/ADDITIONAL/FILE_ATTRIBUTES")
     attributes = _own(file) | ({} if further is None else _own(further))
     products.restate_packing(arrays, attributes)
     products.declare_unsigned(arrays)
+    structure.name_apart(arrays, metadata)
     return ArrayFile("HDF-EOS5", arrays, attributes | _own(information))
 
 

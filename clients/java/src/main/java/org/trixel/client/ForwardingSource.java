@@ -1,11 +1,14 @@
 package org.trixel.client;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 
 /** A {@link CellSource} that passes every call on to another, for views that change a few. */
@@ -57,6 +60,11 @@ abstract class ForwardingSource implements CellSource {
     }
 
     @Override
+    public Optional<FileDescription> description() {
+        return source.description();
+    }
+
+    @Override
     public int rows() {
         return source.rows();
     }
@@ -64,6 +72,11 @@ abstract class ForwardingSource implements CellSource {
     @Override
     public int columns() {
         return source.columns();
+    }
+
+    @Override
+    public Supplier<String> presentEdition() {
+        return source.presentEdition();
     }
 
     @Override

@@ -1,16 +1,22 @@
 package org.trixel.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.trixel.client.TrixelClient;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.user.UserNames;
 import org.trixel.node.NodeConfig;
+import org.trixel.protocol.rpc.ClientDialer;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
 
 /** The folder that has a federation's authority and its nodes' configurations: from {@code trixel configure}, or a local cluster's. */
@@ -46,6 +52,20 @@ public record OperatorFolder(Path path) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Cannot renew the certificates in %s: %s", path, e)
                     .causedBy(e);
         }
+    }
+
+    /** A client that may recover the catalog, and do nothing else. It shows the authority's key, and no token. */
+    public TrixelClient recoveryClient(List<String> urls, Duration timeout) {
+        try {
+            return new TrixelClient(urls, new ClientDialer(authority().credentialsAs(UserNames.AUTHORITY)), timeout);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A token for a user who is yet to be added. */
+    public AccessToken drawToken() {
+        return authority().newToken().drawForUser();
     }
 
     private static boolean isNamed(Member node, List<String> names) {

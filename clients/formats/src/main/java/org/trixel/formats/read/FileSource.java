@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
@@ -28,6 +29,7 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 
@@ -40,6 +42,7 @@ record FileSource(
         FileEdition edition,
         ArrayFile arrays,
         CfFile cells,
+        Optional<FileDescription> description,
         BiConsumer<Integer, Long> outOfRange)
         implements CellSource {
 
@@ -64,13 +67,23 @@ record FileSource(
             ArrayFile arrays = FormatDetector.open(path, draft.settled(), paths);
             try {
                 CfFile cells;
+                FileDescription description;
                 try {
                     var cache = new ChunkCache(cacheBytes);
                     Optional<ExportReading> export = ExportReading.of(arrays);
                     cells = export.isPresent()
-                            ? export.get().interpret(baseName(path), paths, dataset, draft, cache)
+                            ? export.get().interpret(GranuleName.of(path), paths, dataset, draft, cache)
                             : new CfFile(
-                                    arrays, baseName(path), paths, dataset, draft, cache, UnaryOperator.identity());
+                                    arrays,
+                                    GranuleName.of(path),
+                                    paths,
+                                    dataset,
+                                    draft,
+                                    cache,
+                                    UnaryOperator.identity());
+                    description = export.isPresent()
+                            ? FileDescription.ofExport(export.get().note().dataset())
+                            : cells.description();
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());
                     throw e;
@@ -78,7 +91,7 @@ record FileSource(
                 checkNoDoubts(draft.doubts());
                 edition.checkStillThere();
                 OPEN.add(arrays);
-                return new FileSource(errors, edition, arrays, cells, (_, _) -> {});
+                return new FileSource(errors, edition, arrays, cells, Optional.of(description), (_, _) -> {});
             } catch (Throwable e) {
                 arrays.close();
                 throw e;
@@ -93,6 +106,7 @@ record FileSource(
                 edition,
                 arrays,
                 cells,
+                description,
                 (unit, more) -> listener.accept(unit, byUnit.merge(unit, more, Long::sum)));
     }
 
@@ -143,6 +157,12 @@ record FileSource(
     @Override
     public Experiment experiment() {
         return cells.experiment();
+    }
+
+    @Override
+    public Supplier<String> presentEdition() {
+        Path file = errors.file();
+        return () -> FileFingerprint.of(file);
     }
 
     @Override
@@ -199,9 +219,5 @@ record FileSource(
             edition.checkNotRewritten();
             return read;
         });
-    }
-
-    private static String baseName(Path path) {
-        return String.valueOf(path.toAbsolutePath().normalize().getFileName());
     }
 }

@@ -32,7 +32,7 @@ public final class GroupReader {
     /** The cost of a group up to which chunks have their largest size. A count costs 1. */
     private static final int ORDINARY_COST = 6;
 
-    private record RegionsKey(String sha256, Optional<String> label, boolean poleLiesNorth) {}
+    private record RegionsKey(String sha256, Optional<String> label, boolean poleLiesNorth, boolean takesLongEdges) {}
 
     /** Jobs with the same file share its index. Held weakly, so that none outlasts the plans whose memory it is counted in. */
     private static final Map<RegionsKey, SpaceGroups.Regions> REGIONS_IN_USE = CacheBuilder.newBuilder()
@@ -45,11 +45,14 @@ public final class GroupReader {
     private final Dataset driver;
     private final Optional<Dataset> gridDataset;
     private final boolean poleLiesNorth;
+    private final boolean countsLoneColumnTwice;
+    private final boolean takesLongEdges;
     private final Function<Dataset, Optional<Grouping>> ofStage;
 
     /**
      * @param gridDataset the one that {@code grid} names, if it names one
      * @param poleLiesNorth whether a centre at 90 N belongs to the side north of it, as on any other level edge
+     * @param countsLoneColumnTwice as {@link RegridMethod#EARLIER_BILINEAR} does
      * @param ofStage gives a dataset's own grouping, if it is a stage
      */
     public GroupReader(
@@ -57,11 +60,15 @@ public final class GroupReader {
             Dataset driver,
             Optional<Dataset> gridDataset,
             boolean poleLiesNorth,
+            boolean countsLoneColumnTwice,
+            boolean takesLongEdges,
             Function<Dataset, Optional<Grouping>> ofStage) {
         this.group = group;
         this.driver = driver;
         this.gridDataset = gridDataset;
         this.poleLiesNorth = poleLiesNorth;
+        this.countsLoneColumnTwice = countsLoneColumnTwice;
+        this.takesLongEdges = takesLongEdges;
         this.ofStage = ofStage;
     }
 
@@ -163,10 +170,10 @@ public final class GroupReader {
             return new Stations(
                     regriddedDriver(), RegionFile.readPoints(regions, fileContent, label), sha256, region, method);
         }
-        RegionsKey key = new RegionsKey(sha256, label, poleLiesNorth);
+        RegionsKey key = new RegionsKey(sha256, label, poleLiesNorth, takesLongEdges);
         SpaceGroups.Regions known = REGIONS_IN_USE.get(key);
         if (known == null) {
-            RegionFile file = RegionFile.read(regions, fileContent, label);
+            RegionFile file = RegionFile.read(regions, fileContent, label, takesLongEdges);
             known = new SpaceGroups.Regions(
                     file.names(), poleLiesNorth ? file.index().withPoleToTheNorth() : file.index(), sha256);
             REGIONS_IN_USE.put(key, known);
@@ -182,7 +189,9 @@ public final class GroupReader {
     }
 
     private RegridMethod method(String... choices) {
-        return RegridMethod.valueOf(group.get("regrid").oneOf(choices).toUpperCase(Locale.ROOT));
+        RegridMethod named =
+                RegridMethod.valueOf(group.get("regrid").oneOf(choices).toUpperCase(Locale.ROOT));
+        return named == RegridMethod.BILINEAR && countsLoneColumnTwice ? RegridMethod.EARLIER_BILINEAR : named;
     }
 
     private RectilinearGrid regriddedDriver() {

@@ -1,9 +1,15 @@
 package org.trixel.protocol.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.net.InetAddresses;
+import io.grpc.ChannelCredentials;
+import io.grpc.TlsChannelCredentials;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -44,6 +50,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.trixel.model.file.DurableFiles;
 
 /**
  * A federation's private certificate authority. The operator's tools use it to issue each node's
@@ -131,6 +138,26 @@ public final class CertificateAuthority {
     }
 
     /**
+     * Credentials for this process's own calls, which prove to a node that it has the authority's key. Their key is never
+     * stored or sent, so a node that sees them cannot use them.
+     */
+    public ChannelCredentials credentialsAs(String name) throws IOException {
+        KeyPair keys = newKeys("EC", NODE_KEYS);
+        byte[] own = sign(
+                commonName(name),
+                keys.getPublic(),
+                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false)));
+        return TlsChannelCredentials.newBuilder()
+                .keyManager(
+                        new ByteArrayInputStream(pem("CERTIFICATE", own).getBytes(StandardCharsets.US_ASCII)),
+                        new ByteArrayInputStream(
+                                pem("PRIVATE KEY", keys.getPrivate().getEncoded())
+                                        .getBytes(StandardCharsets.US_ASCII)))
+                .trustManager(new PinnedTrust(PinnedTrust.fingerprint(certificate)))
+                .build();
+    }
+
+    /**
      * Writes a node's credentials into a folder.
      *
      * @param hosts every name or address by which clients and peers reach the node
@@ -140,8 +167,9 @@ public final class CertificateAuthority {
         NodeCredentials files = new NodeCredentials(
                 folder.resolve("authority.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key"));
         PrivateFolders.create(folder);
-        Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
-        Files.writeString(files.certificate(), chainFor(node, hosts, nodeKeys.getPublic()));
+        DurableFiles.write(files.authority(), pem("CERTIFICATE", certificate).getBytes(UTF_8));
+        DurableFiles.write(
+                files.certificate(), chainFor(node, hosts, nodeKeys.getPublic()).getBytes(UTF_8));
         PrivateFolders.write(
                 files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
         return files;

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.ingest.IngestCalls;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
@@ -32,6 +34,10 @@ final class NodeIngestCalls implements IngestCalls {
     private final LocalHealth health;
     private final Duration timeout;
     private final boolean isBulk;
+
+    /** Decided once, since a repeat of a commit must be the same request. */
+    private final int format;
+
     private final Stopwatch age = new Stopwatch();
     private final StageTimer stages = new StageTimer();
     private final IngestManifest.Builder additions = IngestManifest.newBuilder();
@@ -51,6 +57,8 @@ final class NodeIngestCalls implements IngestCalls {
         this.isBulk = isBulk;
         this.health = health;
         this.catalog = catalog;
+        // What format 7 added is needed where it is set, and is refused rather than left out.
+        this.format = Math.max(7, catalog.view().format());
         this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
@@ -106,9 +114,19 @@ final class NodeIngestCalls implements IngestCalls {
         catalog.ingests().abort(ingest, wait);
     }
 
+    void replaceExperiments() {
+        additions.setReplacesExperiments(true);
+    }
+
+    /** As the catalog is to get it. */
+    IngestManifest completed(IngestManifest manifest) {
+        IngestManifest whole = manifest.toBuilder().mergeFrom(additions.build()).build();
+        return format < StateFormat.NEWEST ? FormatGate.cutTo(format, whole) : whole;
+    }
+
     @Override
     public Committed commit(IngestManifest manifest) {
-        committer.commit(manifest.toBuilder().mergeFrom(additions.build()).build(), maxWait(), stages);
+        committer.commit(completed(manifest), maxWait(), stages);
         return catalog.ingests()
                 .outcomeOf(UUID.fromString(manifest.getIngest()))
                 .orElseThrow();

@@ -22,6 +22,7 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 
@@ -43,6 +44,7 @@ public final class CfFile {
     private final List<Integer> stored;
 
     private final Experiment experiment;
+    private final FileDescription description;
     private final String timeSource;
     private final Schema schema;
     private final LayerReaders layers;
@@ -57,7 +59,7 @@ public final class CfFile {
      * @param declared completes the schema that CF gives
      */
     public CfFile(
-            ArrayFile file,
+            ArrayFile opened,
             String granule,
             List<String> variables,
             Optional<Schema> dataset,
@@ -66,8 +68,9 @@ public final class CfFile {
             UnaryOperator<Schema> declared)
             throws IOException {
         this.cache = cache;
+        ArrayFile file = GdalRasters.restate(opened);
         ArrayAttributes global = file.globalAttributes();
-        ShippedReading shipped = ShippedReading.of(global);
+        ShippedReading shipped = ShippedReading.of(file.attributesSeenFrom(ArrayDirectory.groupOfAll(file.arrays())));
         boolean isSample = dataset.isEmpty();
         // A dataset from before readings has no answers, and goes on reading its files as it did.
         boolean asks = isSample || draft.settled().has(ReadingKey.READING);
@@ -80,7 +83,10 @@ public final class CfFile {
         CoordinateHints hints = CoordinateHints.of(draft.settled());
         PackingChoice packing = PackingChoice.of(draft.settled());
         List<FileArray> arrays = RaggedArrays.unfold(
-                ForeignCoordinates.restate(ProductAttributes.restate(GdalRasters.restate(file), packing, cache)),
+                ForeignCoordinates.restate(FileMethods.restate(
+                        FormerNames.namedAsStored(
+                                ProductAttributes.restate(file, packing, cache), isSample ? List.of() : variables),
+                        file)),
                 variables,
                 cache);
         var directory = new ArrayDirectory(ProjectedPositions.addTo(
@@ -90,6 +96,7 @@ public final class CfFile {
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
         List<FileArray> chosen = selection.variables();
+        ArrayAttributes ofGroups = file.attributesSeenFrom(chosen.getFirst().group());
         if (isSample
                 && variables.isEmpty()
                 && chosen.stream()
@@ -124,7 +131,7 @@ public final class CfFile {
         FileIngestUnits inFile = granuleTime.isPresent()
                 ? FileIngestUnits.ofGranule(granule)
                 : CoarseTimes.settle(frame, dated, asks, draft, cache);
-        experiment = inFile.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
+        experiment = inFile.areTimeSteps() ? SeriesAttributes.experimentOf(ofGroups.withAsides()) : Experiment.UNKNOWN;
         timeSource = coverage.map(TimeCoverage::source).orElse(frame.timeNames());
 
         FileGeometry layout = FileGeometry.of(frame, inFile, cache);
@@ -154,7 +161,7 @@ public final class CfFile {
 
         var endStamps = new EndStamps(frame, inFile, shipped, draft);
         FileIngestUnits bounded = endStamps.settle(chosen, asks);
-        var describer = new VariableDescriber(directory, global, frame, bounded, draft.settled(), dataset, cache);
+        var describer = new VariableDescriber(directory, file, frame, bounded, draft.settled(), dataset, cache);
         List<FileArray> ofOneStepEach =
                 chosen.stream().filter(each -> !describer.isRunningTotal(each)).toList();
         List<Variable> described = describer.describe(chosen);
@@ -169,8 +176,10 @@ public final class CfFile {
                 levelOrder.variables(),
                 Accumulations.lengthOf(ofOneStepEach, frame, fileUnits)));
 
+        description = new FileDescriber(file, directory, frame, packing, cache).describe(chosen);
+
         var harmless = new HarmlessNames(shipped, draft.settled());
-        var constants = new SeriesConstants(directory, global, selection, harmless, cache);
+        var constants = new SeriesConstants(directory, ofGroups.overriddenBy(global), selection, harmless, cache);
         var sources = new FoundSources(directory, selection, fileDate);
         Set<String> held;
         if (isSample) {
@@ -197,6 +206,10 @@ public final class CfFile {
 
     public Experiment experiment() {
         return experiment;
+    }
+
+    public FileDescription description() {
+        return description;
     }
 
     public int rows() {

@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BucketStatisticsTable;
 import org.trixel.catalog.state.tables.BulkIngestTable;
@@ -111,6 +112,7 @@ final class CommitCommands {
     /** For compaction: moves the sources' units to the compacted batch, and removes the sources. */
     static void replace(StateTransition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord compacted) {
         CommitCommands commitCommands = unlessLocked(transition, dataset);
+        BackupHolds.holdCompacted(transition, sources, compacted);
         for (BatchRecord source : sources) {
             BatchRemoval.remove(transition, source);
             commitCommands.count(source, -1);
@@ -183,6 +185,7 @@ final class CommitCommands {
             put(batch.setSerial(serial()).setVersion(version).build());
             new HintedCopyCommands(transition).index(batch);
         }
+        keepDescriptions(manifest);
         ManifestUnits units = new ManifestUnits(manifest, dataset.id(), serial());
         for (int unit = 0; unit < units.count(); unit++) {
             StoreKey key = units.keyOf(unit);
@@ -194,6 +197,12 @@ final class CommitCommands {
             transition.pendingWrites().put(key, units.recordOf(unit, version));
         }
         countIngested(units.count(), version);
+    }
+
+    void keepDescriptions(IngestManifest manifest) {
+        StoreKey prefix = CatalogTable.DESCRIPTIONS.key.and(dataset.id());
+        manifest.getDescriptionsList()
+                .forEach(description -> transition.pendingWrites().put(prefix.and(description.getKey()), description));
     }
 
     /** Removes the steps in a saved job's range that its result does not replace. */
@@ -351,11 +360,11 @@ final class CommitCommands {
     private void count(BatchRecord batch, int sign) {
         int live = Collections.frequency(batch.getHiddenAtList(), 0L);
         int all = batch.getUnitsCount();
-        long cells = batch.getOriginsCount() == 0
+        long cells = BatchTable.cellsOf(batch, 0).isEmpty()
                 ? batch.getCells() / all * live + batch.getCells() % all * live / all
                 : IntStream.range(0, all)
                         .filter(place -> batch.getHiddenAt(place) == 0)
-                        .mapToLong(place -> batch.getOrigins(place).getCells())
+                        .mapToLong(place -> BatchTable.cellsOf(batch, place).orElseThrow())
                         .sum();
         totals.setCells(totals.getCells() + sign * cells);
         totals.setBytes(totals.getBytes() + (live > 0 ? sign * batch.getBytes() : 0));

@@ -111,6 +111,11 @@ final class ManifestCheck {
                         || (manifest.getExperimentsCount() == manifest.getStepsCount()
                                 && !dataset.schema().isTimeless()),
                 "it must have an experiment for each time step, or none");
+        checkArgument(
+                (manifest.getUnitDescriptionsCount() == 0 || manifest.getUnitDescriptionsCount() == units.size())
+                        && manifest.getUnitDescriptionsList().stream()
+                                .allMatch(number -> number >= 0 && number <= manifest.getDescriptionsCount()),
+                "it must have one of its descriptions for each unit, or none");
         return units.size();
     }
 
@@ -155,6 +160,9 @@ final class ManifestCheck {
                 "a batch with extents must have one for each unit, and its units in order");
         for (UnitExtentProto extent : batch.getUnitExtentsList()) {
             checkArgument(times.contains(ModelWire.decode(extent).times()), "a unit lies outside its batch's times");
+            checkArgument(
+                    extent.getCells() >= 0 && extent.getCells() <= batch.getCells(),
+                    "a unit has more cells than its batch, or fewer than none");
         }
         BatchRecord.Builder record = BatchRecord.newBuilder()
                 .addAllUnitExtents(batch.getUnitExtentsList())
