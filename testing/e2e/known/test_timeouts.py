@@ -1,15 +1,13 @@
-"""A command without progress ends within 15 s of its timeout, and one that can go on elsewhere does."""
+"""A command without progress ends within 15 s of its timeout."""
 
 import itertools
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from harness.cluster import eventually
 from harness.disks import MIB, SmallDisks
 from harness.files import write_grid
-from harness.known import call_for, known_bug, load, promise, running, total_of, within, write_globe
+from harness.known import call_for, known_bug, load, promise, running, total_of, within
 
 TIMEOUT, GRACE = 60, 15
 
@@ -44,20 +42,3 @@ def test_a_bulk_ingest_ends_at_its_timeout_on_full_disks(federation, tmp_path):
         eventually(lambda: cluster.status()["disks_full"] == 3, "the nodes know that they are full")
         outcome = call_for(2 * TIMEOUT + GRACE, cluster, "ingest", "rain", file, "--timeout", f"{2 * TIMEOUT}s")
         promise(outcome.status == 3, outcome)
-
-
-@known_bug("B349")
-def test_a_long_ingest_goes_on_at_another_site(federation, tmp_path):
-    cluster = federation(3, 1, round_trip_ms=10, wan_mbit=1).cluster
-    home, *others = cluster.sites()
-    file = write_globe(tmp_path / "rain.nc", 0.5, range(16))
-    cluster.call("dataset", "create", "rain", like=file).succeeded()
-    env = {"TRIXEL_URL": ",".join(cluster.env(site)["TRIXEL_URL"] for site in cluster.sites())}
-
-    with ThreadPoolExecutor() as pool:
-        ingest = pool.submit(cluster.call, "ingest", "rain", file, timeout="20s", env=env)
-        await_storing(cluster, MIB)
-        time.sleep(35)
-        for other in others:
-            cluster.call("cluster", "partition", home, other, dir=cluster.folder).succeeded()
-        promise(ingest.result().status == 0, ingest.result())

@@ -275,6 +275,9 @@ final class FailoverNodes implements AutoCloseable {
             if (!remedy.isFailover()) {
                 throw e;
             }
+            if (isCutOff || e.code() == ErrorCode.NODE_UNREACHABLE) {
+                nodeTry.nodeWasLost();
+            }
             if (e.retryAfter().isPresent()) {
                 pool.avoidBusy(node);
             } else {

@@ -59,6 +59,7 @@ final class NodeTry implements AutoCloseable {
     private final boolean isOwed;
     private final CutOffWatch watch;
     private final Stopwatch age = new Stopwatch();
+    private boolean givesNoSigns;
     private boolean wasCutOff;
     private boolean wasSilent;
     private boolean wasWrite;
@@ -120,6 +121,7 @@ final class NodeTry implements AutoCloseable {
      * and at most half of the timeout.
      */
     <Q, R> DuplexCall<Q, R> openSilent(MethodDescriptor<Q, R> method) {
+        givesNoSigns = true;
         return connectionFor(method)
                 .open(
                         method,
@@ -218,10 +220,20 @@ final class NodeTry implements AutoCloseable {
     private void checkContact(Duration patience) {
         NodePool.Contact contact = watch.look(deadline.idle());
         leaveIfCutOff(contact, patience);
-        Duration mayHaveWorked = deadline.idle().minus(watch.outOfContactFor(deadline.idle()));
         if (contact != NodePool.Contact.IN_CONTACT
-                && deadline.waited().minus(mayHaveWorked).compareTo(deadline.timeout()) >= 0) {
+                && deadline.waited().minus(mayHaveWorked()).compareTo(deadline.timeout()) >= 0) {
             throw noCatalog();
+        }
+    }
+
+    private Duration mayHaveWorked() {
+        return deadline.idle().minus(watch.outOfContactFor(deadline.idle()));
+    }
+
+    /** A node that has all the cells may copy them for minutes without a sign. Its loss must not turn that into waiting. */
+    void nodeWasLost() {
+        if (givesNoSigns) {
+            deadline.workedSilently(mayHaveWorked());
         }
     }
 

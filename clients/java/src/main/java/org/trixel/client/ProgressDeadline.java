@@ -81,6 +81,12 @@ final class ProgressDeadline {
         overdue = null;
     }
 
+    /** Part of the time since the last sign was work, in a call that gives none. For a try that is about to fail. */
+    synchronized void workedSilently(Duration time) {
+        worked = worked.plus(time);
+        lost = lost.minus(time);
+    }
+
     /** The search was waiting, whatever work follows. */
     synchronized void foundNode() {
         lost = waited();

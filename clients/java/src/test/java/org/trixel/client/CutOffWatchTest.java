@@ -19,6 +19,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.IngestReply;
@@ -33,6 +34,7 @@ class CutOffWatchTest {
     private static final Dataset TRACK = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
 
     private final List<String> asked = new CopyOnWriteArrayList<>();
+    private volatile long waitedMillis;
 
     @Test
     void aSplitLeavesANodeThatIsCutOffMidwayEvenAfterItsTimeout() {
@@ -66,6 +68,18 @@ class CutOffWatchTest {
     }
 
     @Test
+    void whatANodeDidForAnIngestBeforeItWasCutOffIsNoWaiting() {
+        AtomicInteger pings = new AtomicInteger();
+        Stopwatch all = new Stopwatch();
+        try (TrixelClient client =
+                client(host -> host.equals("b") || pings.incrementAndGet() < 8, Duration.ofSeconds(2))) {
+            assertThat(OneCellIngest.run(1, client).version()).isEqualTo(1);
+        }
+
+        assertThat(waitedMillis).isLessThan(all.elapsed().minusSeconds(2).toMillis());
+    }
+
+    @Test
     void anIngestThatNoNodeCanCommitSendsItsCellsOnce() {
         try (TrixelClient client = client(_ -> false, Duration.ofSeconds(2))) {
             assertThatThrownBy(() -> OneCellIngest.run(1, client)).hasMessageContaining("reaches the catalog");
@@ -79,6 +93,7 @@ class CutOffWatchTest {
         }
         IngestReply.Builder reply = IngestReply.newBuilder();
         if (step.hasStart()) {
+            waitedMillis = step.getStart().getWaitedMillis();
             return reply.setAccepted(IngestReply.Accepted.getDefaultInstance()).build();
         }
         return step.hasEnd() && host.equals("b")
