@@ -17,7 +17,7 @@ from harness.weather import MAIN_JOB, Weather
 from harness.web import status
 from trixel_reference import Archive, compare
 
-TOOLS = "bash sh cat cp date dirname flock mkdir mv perl readlink sha256sum shasum".split()
+TOOLS = "bash sh cat chmod cp date dirname flock mkdir mv perl readlink sha256sum shasum".split()
 
 
 def bare_environment(folder):
@@ -41,7 +41,12 @@ def test_a_release_runs_the_main_job_outside_any_checkout(tmp_path):
 
     def run(*arguments):
         return subprocess.run(
-            ["trixel", *map(str, arguments)], env=env, cwd=tmp_path, capture_output=True, timeout=PATIENCE_SECONDS
+            ["trixel", *map(str, arguments)],
+            env=env,
+            cwd=tmp_path,
+            capture_output=True,
+            timeout=PATIENCE_SECONDS,
+            umask=0o027,
         )
 
     def answer(*arguments):
@@ -63,6 +68,7 @@ def test_a_release_runs_the_main_job_outside_any_checkout(tmp_path):
     with room(shares_for(4, "512m")):
         assert release.name == "trixel-" + answer("--version")["version"]
         assert len(list(release.glob("jars/*.aot"))) == 2
+        assert all(file.stat().st_mode & 0o004 for file in release.glob("jars/*"))
         assert b"needs a checkout" in run("demo").stderr
         port = free_node_port()
         answer("configure", "hosts", "-o", "federation", "--data", tmp_path / "data", "--port", port, "--allow-small")

@@ -268,7 +268,7 @@ final class FailoverNodes implements AutoCloseable {
                 throw release.refusal();
             }
             boolean isCutOff = nodeTry.wasCutOff()
-                    || (Remedy.of(e.code()) == Remedy.ANOTHER_SITE_IF_CUT_OFF
+                    || ((Remedy.of(e.code()) == Remedy.ANOTHER_SITE_IF_CUT_OFF || e.code() == ErrorCode.TOO_FEW_COPIES)
                             && !deadline.isGraceOver()
                             && pool.contactOf(node) == NodePool.Contact.CUT_OFF);
             Remedy remedy = isCutOff ? Remedy.ANOTHER_SITE : Remedy.of(e.code());
