@@ -35,10 +35,11 @@ def describe(keys: Keys) -> dict[str, Any]:
     if keys.text("name") not in ("unknown", "Experimental product"):
         name = keys.text("cfVarName")
         name = identifier(keys.text("shortName") if name == "unknown" else name)
+        units = keys.text("units").replace("**", "").replace("~", "")
         if _is_guessed(keys):
-            described |= {"/former_name": name} | misread("took its name and units from another centre's table")
+            described |= {"/former_name": name, "/former_units": units}
+            described |= misread("took its name and units from another centre's table")
         else:
-            units = keys.text("units").replace("**", "").replace("~", "")
             described |= {"name": name, "long_name": keys.text("name"), "units": units}
     time = _time(keys)
     return described | _level(keys) | time | {"qualifier": f"{described['qualifier']}{time.get('qualifier', '')}"}

@@ -40,6 +40,9 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
     /** Not a file's attribute: what datasets of release 0.2 call an array that has since been told from its namesakes. */
     public static final String FORMER_NAME = "/former_name";
 
+    /** Not a file's attribute: the units that went with the {@link #FORMER_NAME}, where those were a guess. */
+    public static final String FORMER_UNITS = "/former_units";
+
     /** Not a file's attribute: what release 0.2 made of this array, in words that follow "an earlier release". */
     public static final String MISREAD = "/misread";
 

@@ -27,9 +27,15 @@ final class FormerNames {
                         array.group(),
                         wanted.contains(formerNameOf(array)) ? formerNameOf(array) : asStored(array.name(), wanted),
                         array.dimensions(),
-                        array.attributes(),
+                        wanted.contains(formerNameOf(array)) ? withFormerUnits(array.attributes()) : array.attributes(),
                         array.content()))
                 .toList();
+    }
+
+    private static ArrayAttributes withFormerUnits(ArrayAttributes attributes) {
+        return attributes.has(ArrayAttributes.FORMER_UNITS)
+                ? attributes.with("units", attributes.text(ArrayAttributes.FORMER_UNITS))
+                : attributes;
     }
 
     private static String formerNameOf(FileArray array) {

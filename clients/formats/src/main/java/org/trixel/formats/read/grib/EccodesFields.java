@@ -31,6 +31,7 @@ final class EccodesFields implements Closeable {
             "GRIB_stepType",
             ArrayAttributes.MISREAD,
             ArrayAttributes.FORMER_NAME,
+            ArrayAttributes.FORMER_UNITS,
             GribField.QUALIFIER_IS_STATISTIC);
 
     private final Path path;
