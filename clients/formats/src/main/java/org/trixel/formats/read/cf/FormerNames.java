@@ -32,9 +32,12 @@ final class FormerNames {
                 .toList();
     }
 
+    /** A GRIB parameter with a name of its own is not known by its centre. */
     private static ArrayAttributes withFormerUnits(ArrayAttributes attributes) {
         return attributes.has(ArrayAttributes.FORMER_UNITS)
-                ? attributes.with("units", attributes.text(ArrayAttributes.FORMER_UNITS))
+                ? attributes
+                        .with("units", attributes.text(ArrayAttributes.FORMER_UNITS))
+                        .with("coordinates", attributes.text("coordinates").replaceAll("\\S*centre\\S*", ""))
                 : attributes;
     }
 
