@@ -27,9 +27,18 @@ final class FormerNames {
                         array.group(),
                         wanted.contains(formerNameOf(array)) ? formerNameOf(array) : asStored(array.name(), wanted),
                         array.dimensions(),
-                        array.attributes(),
+                        wanted.contains(formerNameOf(array)) ? withFormerUnits(array.attributes()) : array.attributes(),
                         array.content()))
                 .toList();
+    }
+
+    /** A GRIB parameter with a name of its own is not known by its centre. */
+    private static ArrayAttributes withFormerUnits(ArrayAttributes attributes) {
+        return attributes.has(ArrayAttributes.FORMER_UNITS)
+                ? attributes
+                        .with("units", attributes.text(ArrayAttributes.FORMER_UNITS))
+                        .with("coordinates", attributes.text("coordinates").replaceAll("\\S*centre\\S*", ""))
+                : attributes;
     }
 
     private static String formerNameOf(FileArray array) {
