@@ -2,11 +2,12 @@
 
 import glob
 import shutil
+import subprocess
 
 import pytest
 
 from harness.certificates import renew_certificate
-from harness.cluster import eventually
+from harness.cluster import eventually, trixel
 from harness.known import running
 
 
@@ -64,3 +65,25 @@ def test_one_command_renews_a_certificate_even_if_it_was_overwritten(mirror):
     cluster.kill(name)
     cluster.start(name)
     cluster.call("dataset", "list").succeeded()
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="this needs OpenSSL, which is not installed")
+def test_certificates_pass_the_strict_checks_of_python_3_13_and_renewal_keeps_the_pinned_one(tmp_path):
+    (tmp_path / "hosts").write_text("oslo 127.0.0.1\n")
+    folder = tmp_path / "federation"
+    trixel("configure", tmp_path / "hosts", "-o", folder, data="data", allow_small=True).succeeded()
+
+    def openssl(arguments):
+        return subprocess.check_output(["openssl", *arguments.split()], cwd=folder, text=True)
+
+    verify = "verify -x509_strict -CAfile oslo-1/authority.pem -untrusted oslo-1/oslo-1.pem oslo-1/oslo-1.pem"
+    assert "OK" in openssl(verify)
+
+    (folder / "early.cnf").write_text("subjectKeyIdentifier = none\nauthorityKeyIdentifier = none\n")
+    early = openssl("x509 -in authority.key -key authority.key -extfile early.cnf")
+    (folder / "authority.key").write_text(openssl("pkey -in authority.key") + early)
+    (folder / "oslo-1/authority.pem").write_text(early)
+    assert "Key Identifier" not in openssl("x509 -in authority.key -text")
+    trixel("certificate", "renew", folder=folder).succeeded()
+    assert "OK" in openssl(verify)
+    assert (folder / "oslo-1/oslo-1.pem").read_text().endswith(early)

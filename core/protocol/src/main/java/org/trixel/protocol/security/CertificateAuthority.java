@@ -37,7 +37,9 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.crypto.params.ECPrivateKeyParameters;
 import org.bouncycastle.crypto.params.ECPublicKeyParameters;
@@ -84,16 +86,35 @@ public final class CertificateAuthority {
     public CertificateAuthority() {
         KeyPair keys = newKeys("RSA", AUTHORITY_KEYS);
         key = keys.getPrivate();
-        certificate = sign(
-                NAME,
-                keys.getPublic(),
-                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+        certificate = selfSigned(keys.getPublic());
     }
 
     private CertificateAuthority(PrivateKey key, byte[] certificate) {
         this.key = key;
         this.certificate = certificate;
+    }
+
+    private byte[] selfSigned(PublicKey own) {
+        return sign(
+                NAME,
+                own,
+                own,
+                builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+    }
+
+    /**
+     * The content of {@code authority.pem}. Strict readers need a key identifier in it, which an early release left out. Tokens
+     * pin that release's certificate, so it stays in the nodes' chains, and the file gets another for the same name and key.
+     */
+    private String anchor() throws IOException {
+        boolean isComplete =
+                new X509CertificateHolder(certificate).getExtension(Extension.subjectKeyIdentifier) != null;
+        return pem("CERTIFICATE", isComplete ? certificate : selfSigned(keyIn(certificate)));
+    }
+
+    private static PublicKey keyIn(byte[] certificate) throws IOException {
+        return new JcaPEMKeyConverter().getPublicKey(new X509CertificateHolder(certificate).getSubjectPublicKeyInfo());
     }
 
     /** Reads what {@link #saveTo} wrote. */
@@ -146,6 +167,7 @@ public final class CertificateAuthority {
         byte[] own = sign(
                 commonName(name),
                 keys.getPublic(),
+                keyIn(certificate),
                 builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false)));
         return TlsChannelCredentials.newBuilder()
                 .keyManager(
@@ -167,7 +189,7 @@ public final class CertificateAuthority {
         NodeCredentials files = new NodeCredentials(
                 folder.resolve("authority.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key"));
         PrivateFolders.create(folder);
-        DurableFiles.write(files.authority(), pem("CERTIFICATE", certificate).getBytes(UTF_8));
+        DurableFiles.write(files.authority(), anchor().getBytes(UTF_8));
         DurableFiles.write(
                 files.certificate(), chainFor(node, hosts, nodeKeys.getPublic()).getBytes(UTF_8));
         PrivateFolders.write(
@@ -177,12 +199,16 @@ public final class CertificateAuthority {
 
     /**
      * Replaces a node's certificate atomically, with one for the key that it has. It does not read the old one, which may be
-     * damaged.
+     * damaged. It brings {@code authority.pem} up to date too.
      */
     public void renew(String node, Collection<String> hosts, NodeCredentials files) throws IOException {
-        if (!Files.readString(files.authority()).equals(pem("CERTIFICATE", certificate))) {
-            throw new IOException(files.authority() + " is of another federation than " + KEY_FILE);
+        try (PemReader reader = new PemReader(Files.newBufferedReader(files.authority()))) {
+            PemObject known = reader.readPemObject();
+            if (known == null || !keyIn(known.getContent()).equals(keyIn(certificate))) {
+                throw new IOException(files.authority() + " is of another federation than " + KEY_FILE);
+            }
         }
+        DurableFiles.write(files.authority(), anchor().getBytes(UTF_8));
         PrivateFolders.write(files.certificate(), chainFor(node, hosts, publicKeyOf(files.key())));
     }
 
@@ -212,6 +238,7 @@ public final class CertificateAuthority {
         byte[] nodeCertificate = sign(
                 commonName(node),
                 nodeKey,
+                keyIn(certificate),
                 builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                         .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
 
@@ -222,7 +249,7 @@ public final class CertificateAuthority {
         void addTo(X509v3CertificateBuilder builder) throws IOException;
     }
 
-    private byte[] sign(X500Name subject, PublicKey subjectKey, Extensions extensions) {
+    private byte[] sign(X500Name subject, PublicKey subjectKey, PublicKey issuerKey, Extensions extensions) {
         X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                 NAME,
                 new BigInteger(127, new SecureRandom()),
@@ -232,9 +259,16 @@ public final class CertificateAuthority {
                 subjectKey);
         try {
             extensions.addTo(builder);
+            JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
+            builder.addExtension(
+                            Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(subjectKey))
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            identifiers.createAuthorityKeyIdentifier(issuerKey));
             return builder.build(new JcaContentSignerBuilder(signatureAlgorithm(key)).build(key))
                     .getEncoded();
-        } catch (IOException | OperatorCreationException e) {
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("Cannot sign a certificate for " + subject, e);
         }
     }
