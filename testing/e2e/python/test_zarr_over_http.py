@@ -1,6 +1,7 @@
 """Results as Zarr at a node's HTTP port, read by xarray and GDAL, against the command's files."""
 
 import json
+import random
 import socket
 import uuid
 from urllib.parse import urlsplit
@@ -8,6 +9,7 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 import rasterio
+import requests
 import xarray as xr
 
 from harness.cluster import concurrently, eventually
@@ -82,6 +84,67 @@ def test_gdal_reads_a_map_with_its_place_on_earth(answer):
         np.testing.assert_array_equal(raster.read(1), expected)
         assert raster.xy(135, 182) == (expected.lon[182], expected.lat[135]) and expected.notnull().any()
         assert raster.crs.to_epsg() == 4326
+
+
+@pytest.mark.parametrize("group", [GROUPS[name] for name in ("days", "bands_of_rows", "classes")] + [{"degrees": 180}])
+def test_each_map_is_a_geotiff(store, group, caplog):
+    job = store.query(RAIN | {"group": group}).submit()
+    expected = job.result().clear_rain.isel(lat=slice(None, None, -1))
+    for number, values in enumerate(expected.values.reshape(-1, *expected.shape[-2:])):
+        with rasterio.open(url := f"{job.zarr_url}/clear_rain/{number}.tif") as raster:
+            np.testing.assert_array_equal(raster.read(1), values)
+            assert raster.xy(0, 1) == (expected.lon[1], expected.lat[0]) and expected.notnull().any()
+            assert raster.crs.to_epsg() == 4326 and np.isnan(raster.nodata)
+    assert "TIFF" not in caplog.text
+    whole, draw = request(url).content, random.Random(1)
+    for _ in range(40):
+        first, size = (int(len(whole) ** draw.random()) for _ in range(2))
+        part = request(url, headers={"Range": f"bytes={first}-{first + size - 1}"}).content
+        assert part == whole[first : first + size]
+
+
+def test_only_an_even_map_is_a_geotiff(store, data, answer):
+    store.ingest("uneven", data["land"].isel(lat=[0, 1, 5]), create=True, timeless=True)
+    for group, reason in [({"grid": "uneven"}, "no even spacing"), ({"time": "day"}, "no map"), ({}, "no map")]:
+        response = request(store.query(RAIN | {"group": group}).submit().zarr_url + "/samples/0.tif")
+        assert response.status_code == 400 and reason in response.text
+    assert [status(f"{answer['zarr_url']}/{key}.tif") for key in ("lat/0", "samples/7")] == [400, 400]
+
+
+def test_a_geotiff_that_fails_on_its_way_is_cut_short(store):
+    job = store.query(RAIN | {"group": {"degrees": 0.1}}).submit()
+    response = request(job.zarr_url + "/samples/0.tif", stream=True)
+    job.cancel()
+    with pytest.raises(requests.RequestException):
+        for piece in response.iter_content(1 << 20):
+            assert b'"error"' not in piece
+
+
+def test_a_percent_sign_in_a_name_is_escaped(store):
+    job = store.query(RAIN | {"compute": {"wet_%": "max(1)", "p%41": "max(2)", "pA": "max(3)", "é+@(a)": "max(4)"}})
+    url = job.submit().zarr_url
+    served = xr.open_zarr(url, chunks=None)
+    for value, name in enumerate(["wet_%25", "p%2541", "pA", "é+@(a)"], 1):
+        assert served[name].max() == value and status(f"{url}/{name}/.zarray") == 200
+        for address in (f'ZARR:"/vsicurl/{url}":/{name}:0', f"/vsicurl/{url}/{name}/0.tif"):
+            with rasterio.open(address) as raster:
+                assert np.nanmax(raster.read(1)) == value
+
+
+@pytest.mark.parametrize("name", ["", "atlas/1.0"])
+def test_gdal_reports_an_error_whatever_it_calls_itself(store, name):
+    job = store.query(RAIN).submit()
+    address = f'ZARR:"/vsicurl/{job.zarr_url}":/clear_rain:5'
+    with rasterio.Env(GDAL_HTTP_USERAGENT=name), rasterio.open(address) as raster:
+        job.cancel()
+        with pytest.raises(rasterio.RasterioIOError):
+            raster.read(1)
+
+
+def test_the_version_that_only_zarr_python_2_checks_turns_it_away(answer):
+    documents = request(answer["zarr_url"] + "/.zmetadata").json()["metadata"]
+    assert "zarr-python 3" in str(documents[".zgroup"]["zarr_format"])
+    assert request(answer["zarr_url"] + "/.zgroup").json() == {"zarr_format": 2}
 
 
 def test_python_gives_the_same_address(cluster, store, answer):
@@ -197,3 +260,19 @@ def test_a_reader_that_hangs_up_frees_its_place(cluster, store):
         assert job.status() == "running"
     finally:
         job.cancel()
+
+
+def test_the_death_of_the_node_is_an_error_in_gdal_and_xarray(cluster, store):
+    url = store.query(RAIN | {"group": {"degrees": 1, "time": "hour"}}).submit().zarr_url
+    served, (name,) = xr.open_zarr(url, chunks=None), cluster.names()
+    with rasterio.open(url + "/clear_rain/3.tif") as begun, rasterio.open(url + "/clear_rain/9.tif") as opened:
+        assert np.isfinite(begun.read(1, window=((40, 50), (0, 360)))).any()
+        cluster.kill(name)
+        try:
+            for raster in (begun, begun, opened, opened):
+                with pytest.raises(rasterio.RasterioIOError):
+                    raster.read(1)
+            with pytest.raises(OSError):
+                served.clear_rain[0].load()
+        finally:
+            cluster.start(name)

@@ -13,9 +13,11 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.eclipse.jetty.http.ByteRange;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
@@ -71,8 +73,14 @@ final class HttpCall {
         return request.getMethod();
     }
 
-    String userAgent() {
-        return Strings.nullToEmpty(request.getHeaders().get(HttpHeader.USER_AGENT));
+    /**
+     * Whether this is how GDAL asks for a chunk, whatever name it gives, if any: for any type, and for gzip alone. One
+     * that is told to accept no gzip is known only by its name.
+     */
+    boolean isFromGdal() {
+        HttpFields headers = request.getHeaders();
+        return ("*/*".equals(headers.get(HttpHeader.ACCEPT)) && "gzip".equals(headers.get(HttpHeader.ACCEPT_ENCODING)))
+                || Strings.nullToEmpty(headers.get(HttpHeader.USER_AGENT)).matches(".*(GDAL|QGIS)/.*");
     }
 
     List<String> path() {
@@ -155,21 +163,48 @@ final class HttpCall {
         write(/* isLast= */ true, body);
     }
 
-    /** Sends an object that never changes, or the one range of it that is asked for, as GDAL does. */
+    /** Passes on the beginning of a range of an object: one byte or more. */
+    interface Pieces {
+        void read(long first, long end, Consumer<ByteBuffer> piece);
+    }
+
     void sendObject(String type, byte[] body) {
+        sendObject(
+                type,
+                body.length,
+                (first, end, piece) -> piece.accept(ByteBuffer.wrap(body, (int) first, (int) (end - first))));
+    }
+
+    /** Sends an object that never changes, or the one range of it that is asked for, as GDAL does. */
+    void sendObject(String type, long length, Pieces pieces) {
         response.getHeaders().put(HttpHeader.ACCEPT_RANGES, "bytes");
         List<String> asked = request.getHeaders().getValuesList(HttpHeader.RANGE);
-        List<ByteRange> ranges = ByteRange.parse(asked, body.length);
-        if (ranges.size() == 1) {
-            ByteRange range = ranges.getFirst();
-            response.getHeaders().put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(body.length));
-            send(HttpStatus.PARTIAL_CONTENT_206, type, ByteBuffer.wrap(body, (int) range.first(), (int)
-                    range.getLength()));
-        } else if (ranges.isEmpty() && !asked.isEmpty()) {
-            response.getHeaders().put(HttpHeader.CONTENT_RANGE, ByteRange.toNonSatisfiableHeaderValue(body.length));
+        List<ByteRange> ranges = ByteRange.parse(asked, length);
+        if (ranges.isEmpty() && !asked.isEmpty()) {
+            response.getHeaders().put(HttpHeader.CONTENT_RANGE, ByteRange.toNonSatisfiableHeaderValue(length));
             sendError(HttpStatus.RANGE_NOT_SATISFIABLE_416, ErrorCode.BAD_ARGUMENT, "There is no such range.");
-        } else {
-            send(HttpStatus.OK_200, type, body);
+            return;
+        }
+        boolean isPart = ranges.size() == 1;
+        ByteRange range = isPart ? ranges.getFirst() : new ByteRange(0, length - 1);
+        AtomicLong next = new AtomicLong(method().equals("HEAD") ? length : range.first());
+        Consumer<ByteBuffer> sender = piece -> {
+            if (!response.isCommitted()) {
+                response.setStatus(isPart ? HttpStatus.PARTIAL_CONTENT_206 : HttpStatus.OK_200);
+                response.getHeaders()
+                        .put(HttpHeader.CONTENT_TYPE, type)
+                        .put(HttpHeader.CONTENT_LENGTH, range.getLength());
+                if (isPart) {
+                    response.getHeaders().put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(length));
+                }
+            }
+            write(/* isLast= */ next.addAndGet(piece.remaining()) > range.last(), piece);
+        };
+        if (next.get() > range.last()) {
+            sender.accept(BufferUtil.EMPTY_BUFFER);
+        }
+        while (next.get() <= range.last()) {
+            pieces.read(next.get(), range.last() + 1, sender);
         }
     }
 
@@ -218,6 +253,10 @@ final class HttpCall {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         json.putObject("error").put("code", code.name()).put("message", message);
         if (response.isCommitted()) {
+            // Within an object, an error's text would be read as values. So that is cut short instead.
+            if (response.getHeaders().contains(HttpHeader.CONTENT_LENGTH)) {
+                throw callerLeft();
+            }
             sendLine(json.toString());
             return;
         }

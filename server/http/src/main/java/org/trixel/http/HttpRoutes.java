@@ -1,5 +1,6 @@
 package org.trixel.http;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpStatus;
 import org.trixel.http.zarr.ZarrResults;
 import org.trixel.model.error.ErrorCode;
@@ -21,6 +24,7 @@ import org.trixel.protocol.v1.JobRecord;
 /** The table of a node's HTTP addresses, which {@code docs/http.md} describes, and of who may ask for each. Thread-safe. */
 final class HttpRoutes implements Consumer<HttpCall> {
     private static final String CHUNK_TYPE = "application/octet-stream";
+    private static final Pattern TIFF_KEY = Pattern.compile("([^/]+)/(\\d{1,18})\\.tif");
 
     private final NodeAccess node;
     private final SignedAddresses addresses;
@@ -96,7 +100,7 @@ final class HttpRoutes implements Consumer<HttpCall> {
                 handler.accept(call, path);
             } catch (RuntimeException e) {
                 boolean isChunk = !path.isEmpty() && path.getLast().matches("\\d[\\d.]*");
-                if (!isChunk || !call.userAgent().matches(".*(GDAL|QGIS)/.*")) {
+                if (!isChunk || !call.isFromGdal()) {
                     throw e;
                 }
                 call.sendFailure(e, _ -> HttpStatus.OK_200);
@@ -145,25 +149,35 @@ final class HttpRoutes implements Consumer<HttpCall> {
         }
         JobId job = new JobId(jobIn(path));
         String key = String.join("/", rest(path));
-        String type = key.contains(".z") ? HttpCall.JSON_TYPE : CHUNK_TYPE;
         ZarrResults.Fetcher fetcher =
                 (request, frames) -> node.calls().call(caller, ClientsGrpc.getFetchMethod(), request, frames);
         Consumer<JobRecord> checkDelivery = record -> {
             node.permissions().checkDelivery(caller, record);
             node.catalog().checkNotCancelled(job);
         };
-        node.calls()
-                .admit(
+        Matcher tiff = TIFF_KEY.matcher(key);
+        Runnable send = tiff.matches()
+                ? () -> sendTiff(
+                        call,
                         caller,
-                        () -> call.whileConnected(() -> {
-                            Supplier<Optional<byte[]>> object = results.prepare(job, key, fetcher, checkDelivery);
-                            memory.with(
-                                    caller.user(),
-                                    ZarrResults.BYTES_TO_READ,
-                                    () -> object.get()
-                                            .ifPresentOrElse(
-                                                    bytes -> call.sendObject(type, bytes), call::sendNotFound));
-                        }));
+                        results.tiffOf(job, tiff.group(1), Long.parseLong(tiff.group(2)), fetcher, checkDelivery))
+                : () -> sendZarr(call, caller, key, results.prepare(job, key, fetcher, checkDelivery));
+        node.calls().admit(caller, () -> call.whileConnected(send));
+    }
+
+    private void sendZarr(HttpCall call, Principal caller, String key, Supplier<Optional<byte[]>> object) {
+        String type = key.contains(".z") ? HttpCall.JSON_TYPE : CHUNK_TYPE;
+        memory.with(
+                caller.user(),
+                ZarrResults.BYTES_TO_READ,
+                () -> object.get().ifPresentOrElse(bytes -> call.sendObject(type, bytes), call::sendNotFound));
+    }
+
+    private void sendTiff(HttpCall call, Principal caller, ZarrResults.RangedFile file) {
+        call.sendObject("image/tiff", file.length(), (first, end, sender) -> {
+            Supplier<byte[]> piece = file.prepare(first, end);
+            memory.with(caller.user(), ZarrResults.BYTES_TO_READ, () -> sender.accept(ByteBuffer.wrap(piece.get())));
+        });
     }
 
     private void consoleCall(HttpCall call, List<String> path) {

@@ -68,8 +68,11 @@ final class JettyServer implements AutoCloseable {
     private static HttpConfiguration configuration() {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
-        // Some readers add a slash to an address that ends with one.
-        http.setUriCompliance(UriCompliance.DEFAULT.with("trixel", UriCompliance.Violation.AMBIGUOUS_EMPTY_SEGMENT));
+        // Some readers add a slash to an address that ends with one, and an entry's name may have a percent sign.
+        http.setUriCompliance(UriCompliance.DEFAULT.with(
+                "trixel",
+                UriCompliance.Violation.AMBIGUOUS_EMPTY_SEGMENT,
+                UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING));
         // A health check may call by address, though the certificate has a name.
         http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
         // Each connection would keep a table of some 100 KB.

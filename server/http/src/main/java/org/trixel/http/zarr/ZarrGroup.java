@@ -31,6 +31,14 @@ import org.trixel.protocol.v1.LayoutProto;
 final class ZarrGroup {
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    /**
+     * zarr-python 2 takes a failed connection for an absent chunk, so it must not open the store. It checks the version in the
+     * consolidated copy of {@code .zgroup}, and shows this as its error. zarr-python 3 and GDAL pass over that copy.
+     */
+    private static final String NOT_FOR_ZARR_PYTHON_2 =
+            "2, for zarr-python 3 or later. zarr-python 2 would show a failed"
+                    + " read as missing values. Upgrade it, or open the result with the package trixel.";
+
     private final LayoutProto layout;
     private final long[] trixels;
     private final ChunkLocator locator;
@@ -77,15 +85,15 @@ final class ZarrGroup {
     /** Empty unless the key names a document that the group has. */
     Optional<byte[]> metadata(String key) {
         Map<String, Object> documents = new LinkedHashMap<>();
-        documents.put(".zgroup", Map.of("zarr_format", 2));
+        documents.put(".zgroup", Map.of("zarr_format", key.equals(".zmetadata") ? NOT_FOR_ZARR_PYTHON_2 : 2));
         documents.put(".zattrs", AttributeWire.decode(layout.getHeader().getAttributesList()));
         variables.forEach((name, variable) -> {
-            documents.put(name + "/.zarray", variable.description());
-            documents.put(name + "/.zattrs", variable.attributes());
+            documents.put(ZarrVariable.escaped(name) + "/.zarray", variable.description());
+            documents.put(ZarrVariable.escaped(name) + "/.zattrs", variable.attributes());
         });
         Object document = key.equals(".zmetadata")
                 ? ImmutableMap.of("zarr_consolidated_format", 1, "metadata", documents)
-                : documents.get(key);
+                : documents.get(ZarrVariable.escaped(key));
         try {
             return document == null ? Optional.empty() : Optional.of(JSON.writeValueAsBytes(document));
         } catch (IOException e) {
@@ -107,10 +115,27 @@ final class ZarrGroup {
         if (entry < 0) {
             return variable.encodeOwn(slab);
         }
+        return variable.encode(valuesOf(name, slab, source));
+    }
+
+    GeoTiffView tiffOf(String name, long map) {
+        if (!entries.contains(name)) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The result has no entry '%s'.", name);
+        }
+        return new GeoTiffView(
+                layout, Objects.requireNonNull(variables.get(name)).grid().shape(), map);
+    }
+
+    Set<Integer> chunksOf(SlabGrid.Slab slab) {
+        return locator.chunksOf(slab);
+    }
+
+    double[] valuesOf(String name, SlabGrid.Slab slab, BiConsumer<Integer, Consumer<BlockProto>> source) {
+        int entry = entries.indexOf(name);
         SlabValues values =
                 new SlabValues(slab, entry, trixels, layout.getEntries(entry).getWhenEmpty());
         locator.chunksOf(slab).forEach(chunk -> source.accept(chunk, values::add));
-        return variable.encode(values.whole());
+        return values.whole();
     }
 
     private SlabGrid.Slab slabOf(String name, String chunkKey) {

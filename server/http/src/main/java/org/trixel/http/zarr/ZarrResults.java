@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,6 +47,14 @@ public final class ZarrResults {
         void fetch(FetchRequest request, Consumer<ResultFrame> frames);
     }
 
+    /** A file that is made as it is read. */
+    public interface RangedFile {
+        long length();
+
+        /** Waits until the beginning of a range can be made, and returns what makes one or more bytes of it. */
+        Supplier<byte[]> prepare(long first, long end);
+    }
+
     private final Function<JobId, Optional<JobRecord>> records;
     private final SharedLoads<HashCode, ZarrGroup> groups;
     private final SharedLoads<ChunkKey, List<BlockProto>> chunks;
@@ -81,6 +90,28 @@ public final class ZarrResults {
         return () -> read.checked(Optional.of(read.group().encode(chunk.group(1), chunk.group(2), read::blocksOf)));
     }
 
+    /** One map of an entry, for GDAL. The other parameters are those of {@link #prepare}. */
+    public RangedFile tiffOf(JobId job, String entry, long map, Fetcher fetcher, Consumer<JobRecord> checkDelivery) {
+        Read read = new Read(job, fetcher, checkDelivery);
+        GeoTiffView tiff = read.group().tiffOf(entry, map);
+        return new RangedFile() {
+            @Override
+            public long length() {
+                return tiff.length();
+            }
+
+            @Override
+            public Supplier<byte[]> prepare(long first, long end) {
+                for (int source :
+                        tiff.slabAt(first, end).map(read.group()::chunksOf).orElse(Set.of())) {
+                    read.blocksOf(source, _ -> {});
+                }
+                return () -> read.checked(
+                        tiff.piece(first, end, slab -> read.group().valuesOf(entry, slab, read::blocksOf)));
+            }
+        };
+    }
+
     private static int bytesOf(BlockProto block) {
         return BYTES_A_BLOCK + block.getSerializedSize() + Long.BYTES * block.getTrixelsCount();
     }
@@ -104,7 +135,7 @@ public final class ZarrResults {
             check = () -> checkDelivery.accept(brief);
         }
 
-        Optional<byte[]> checked(Optional<byte[]> object) {
+        <T> T checked(T object) {
             check.run();
             return object;
         }

@@ -7,7 +7,6 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trixel.protocol.AttributeWire;
@@ -31,6 +30,11 @@ final class ZarrVariable {
         int numberBytes = variable.getType().equals("int32") ? Integer.BYTES : Long.BYTES;
         itemBytes = isText() ? Integer.BYTES * longestText : numberBytes;
         grid = new SlabGrid(shape, MAX_CHUNK_BYTES / itemBytes);
+    }
+
+    /** Readers put an array's name into an address as it is, and of the signs that a name may have, only this means something there. */
+    static String escaped(String name) {
+        return name.replace("%", "%25");
     }
 
     SlabGrid grid() {
@@ -62,7 +66,9 @@ final class ZarrVariable {
     /** The content of {@code .zattrs}. */
     Map<String, Object> attributes() {
         Map<String, Object> attributes = new LinkedHashMap<>(AttributeWire.decode(variable.getAttributesList()));
-        attributes.put("_ARRAY_DIMENSIONS", List.copyOf(variable.getDimensionsList()));
+        attributes.put(
+                "_ARRAY_DIMENSIONS",
+                variable.getDimensionsList().stream().map(ZarrVariable::escaped).toList());
         return attributes;
     }
 
