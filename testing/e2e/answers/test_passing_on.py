@@ -84,6 +84,17 @@ def test_no_stage_of_a_save_may_cut_a_period(mirror):
         assert series(mirror, by("month", f"cut{number}", whole)) == [15, 45]
 
 
+def test_the_periods_of_a_stage_stay_in_step_with_the_first_save(mirror):
+    load(mirror, "ones", write(mirror, "ones", 24 * np.arange(60), np.ones(60)))
+
+    def pentads(early, start, end):
+        return {"with": {"s": by("5d", "ones", [early, end])}} | by("step", "s", [start, end])
+
+    save(mirror, "pentads", pentads("2016-01-01", "2016-01-04", "2016-01-31"))
+    save(mirror, "pentads", pentads("2016-01-11", "2016-01-16", "2016-01-31"))
+    assert "counted from" in refusal(mirror, pentads("2016-01-13", "2016-01-18", "2016-02-02"), "--save", "pentads")
+
+
 def test_a_cancelled_save_stores_nothing(mirror):
     cluster = mirror.cluster
     load(mirror, "years", write(mirror, "years", 24 * np.arange(2000), np.arange(2000)))
@@ -174,6 +185,8 @@ def test_an_instant_does_not_move_with_the_sums_beside_it(mirror):
     assert "instantaneous" in mirror.refuses(daily | both)
     joined = daily | {"join": {"w": {"dataset": "era", "match": "cell"}}, "compute": {"v": "max(w.v)"}}
     stage = by("step", "era", ["2015-12-31", "2016-01-04"]) | both
-    for job in daily, joined, {"with": {"s": stage}} | by("day", "s", TWO_DAYS, "max"):
+    mirror.check(daily | {"compute": {"v": "sum(if(era.v > 2, era.tp, 0))"}})
+    stages = [stage, stage | {"join": joined["join"], "compute": both["compute"] | joined["compute"]}]
+    for job in daily, joined, *({"with": {"s": each}} | by("day", "s", TWO_DAYS, "max") for each in stages):
         assert series(mirror, job) == [4, 8]
         mirror.check(job)

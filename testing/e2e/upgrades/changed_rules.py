@@ -18,6 +18,8 @@ JOB = {
     "compute": {"cells": "count(ice.area)"},
 }
 EARLIER_COUNTS, PRESENT_COUNTS = [0, 36], [72, 0]
+# Earlier releases saved its maxima as means.
+STEPS_JOB = JOB | {"group": {"grid": "ice", "time": "step"}, "compute": {"area": "max(ice.area)"}}
 # Before format 8, it counts each cell twice.
 ZONAL_JOB = {
     "with": {"zonal": JOB | {"group": {"grid": "ice", "keep": "lat"}}},
@@ -28,9 +30,9 @@ ZONAL_JOB = {
 
 
 def write_inputs(folder: Path) -> Path:
-    """Returns the first day's mean, stamped at its end, on two rows of which one is at the pole."""
+    """Returns the first day's maximum, stamped at its end, on two rows of which one is at the pole."""
     (folder / "arctic.geojson").write_text(ARCTIC)
-    area = Stored(np.ones((1, 2, 36)), {"cell_methods": "time: mean"})
+    area = Stored(np.ones((1, 2, 36)), {"cell_methods": "time: maximum"})
     return write_grid(folder / "ice.nc", [80, 90], np.arange(0, 360, 10), [24], {"area": area}, bounds=[[0, 24]])
 
 

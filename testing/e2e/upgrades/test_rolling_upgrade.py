@@ -65,6 +65,8 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
             mirror.reference.create(name, file)
             mirror.ingest(name, file)
         first = mirror.check(MAIN_JOB)
+        saving = ["run", mirror.write(changed_rules.STEPS_JOB), "--save", "steps"]
+        assert earlier(*saving, env=cluster.env()).returncode == earlier("--version").returncode
         submitted = cluster.json("submit", first["job_file"])
         *others, last = cluster.names()
         is_format_6 = earlier("--version").returncode != 0
@@ -112,6 +114,7 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
             cluster.wipe(last)
             roll([last], cluster.start)
 
+        cluster.call(*saving).succeeded()
         again = mirror.run(MAIN_JOB, snapshot=early_name, node=last)
         assert (again["snapshot"], again["snapshot_id"]) == (first["snapshot"], early_name)
         mirror.verify(again)

@@ -76,14 +76,14 @@ def parse_job(source, find_dataset, folder=Path()):
     read = [each.name for each in levels if each.alias == alias] or [
         each.name for each in levels if each.alias in selves
     ]
-    shifts = shifts_of(driver, read, aggregated_names(aggregates, alias))
+    shifts = shifts_of(driver, read, [aggregated_names([each], [alias]) for each in aggregates])
     groups = in_time, by, in_space
     return Job(alias, driver, joins, time, driving, where, *groups, entries, aggregates, levels, loops, shifts, running)
 
 
-def aggregated_names(aggregates: list[Aggregate], alias: str) -> list[str]:
+def aggregated_names(aggregates: list[Aggregate], aliases: list[str]) -> list[str]:
     found = [leaf for each in aggregates for leaf in leaves(each.arguments[0])]
-    return [leaf.name for leaf in found if isinstance(leaf, Variable) and leaf.alias == alias]
+    return [leaf.name for leaf in found if isinstance(leaf, Variable) and leaf.alias in aliases]
 
 
 class _PlainLoader(yaml.BaseLoader):

@@ -50,8 +50,9 @@ def _sampling(job: Job, entry: str) -> dict[str, list[str]]:
     if job.shifts == (0,):
         return {}
     aggregates = [leaf for leaf in leaves(job.entries[entry]) if isinstance(leaf, Aggregate)]
-    read = aggregated_names(aggregates, job.driver_alias)
-    is_instant = isinstance(job.time_groups, Steps) and read and shifts_of(job.driver, read, read) == (0,)
+    selves = [name for name, join in job.joins.items() if join.dataset is job.driver]
+    read = aggregated_names(aggregates, [job.driver_alias, *selves])
+    is_instant = isinstance(job.time_groups, Steps) and read and shifts_of(job.driver, read, []) == (0,)
     return {"method": ["point" if is_instant else "mean"]}
 
 

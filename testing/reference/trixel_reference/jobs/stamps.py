@@ -9,14 +9,15 @@ from ..cells import Unit
 from ..errors import require
 
 
-def shifts_of(driver: Any, read: list[str], aggregated: list[str]) -> tuple[int, ...]:
+def shifts_of(driver: Any, read: list[str], aggregated: list[list[str]]) -> tuple[int, ...]:
     """(0,) or (1,) for the variables that a job reads, or both if some are instantaneous and some are not."""
     methods = {name: variable.sampling.get("method", []) for name, variable in driver.schema.variables.items()}
     unstated_are_sums = bool(driver.accumulation) and all(method[-1:] != ["sum"] for method in methods.values())
     moves = {name: method != ["point"] if method else unstated_are_sums for name, method in methods.items()}
     if not any(moves[name] for name in read or methods):
         return (0,)
-    has_instants = any(methods[name] == ["point"] for name in read) or not all(moves[name] for name in aggregated)
+    has_instants = any(methods[name] == ["point"] for name in read)
+    has_instants |= any(names and not any(moves[name] for name in names) for names in aggregated)
     return (0, 1) if has_instants else (1,)
 
 

@@ -3,6 +3,7 @@ package org.trixel.job;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.job.expression.ComputeEntry;
 import org.trixel.job.expression.Expression;
@@ -86,21 +87,26 @@ final class EntryMarks {
         return job.grouping().stamps() != StampRule.AS_STAMPED && job.timeGroups() instanceof StepPeriods;
     }
 
-    /** Whether it aggregates any of the driver's statistics, or else any of its instants. */
+    /** Whether it aggregates any of the driving dataset's statistics, or else any of its instants. */
     private boolean reads(ComputeEntry entry, boolean ofStatistics) {
         Schema schema = job.driver().schema();
         return entry.expression()
                 .contains(part -> part instanceof Expression.Aggregated(int index)
-                        && schema
-                                .variablesOf(job.formulas()
-                                        .drivingLayersIn(
-                                                job.aggregates().get(index).argument()))
-                                .stream()
+                        && IntStream.range(Value.DRIVER, job.joins().size())
+                                .filter(this::isOfDriver)
+                                .mapToObj(join -> job.formulas()
+                                        .layersIn(job.aggregates().get(index).argument(), join))
+                                .flatMap(layers -> schema.variablesOf(layers).stream())
                                 .anyMatch(variable -> schema.isStatistic(variable) == ofStatistics));
     }
 
-    private static Stream<Value> driving(AddedValues kind, ComputeEntry entry) {
-        return kind.keptBy(entry.expression()).filter(value -> value.join() == Value.DRIVER);
+    private Stream<Value> driving(AddedValues kind, ComputeEntry entry) {
+        return kind.keptBy(entry.expression()).filter(value -> isOfDriver(value.join()));
+    }
+
+    private boolean isOfDriver(int join) {
+        return join == Value.DRIVER
+                || job.joins().get(join).dataset().name().equals(job.driver().name());
     }
 
     /** The datasets whose totals run on from one of the entry's steps to the next. */

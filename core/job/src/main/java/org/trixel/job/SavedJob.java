@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.trixel.job.group.CalendarPeriods;
 import org.trixel.job.group.FixedPeriods;
@@ -23,14 +24,14 @@ import org.trixel.model.time.TimeRange;
  * @param fingerprint equal for jobs that differ only in their own and their stages' {@code time}
  */
 public record SavedJob(Stage stage, String fingerprint) {
-    /** Refuses a job that could be no stage, or whose range, or that of a stage that drives it, starts or ends inside a period. */
+    /** Refuses a job that could be no stage, or whose range starts or ends inside a period. */
     public static SavedJob of(String dataset, Job job, String regionsGeoJson) {
         Hasher hasher = Hashing.sha256().newHasher();
         Map<String, Object> parts = withoutTime(job.spec());
         parts.put("with", Maps.transformValues(job.spec().stages(), SavedJob::withoutTime));
         add(List.of(parts, regionsGeoJson), hasher);
         SavedJob saved = new SavedJob(Stage.of(dataset, job), hasher.hash().toString());
-        saved.checkWholePeriods(saved.range().start());
+        saved.checkInStepWith(saved.origin());
         return saved;
     }
 
@@ -39,33 +40,64 @@ public record SavedJob(Stage stage, String fingerprint) {
         return stage.job().timeGroups().range();
     }
 
-    /** @param origin the start of the first save's range, from which periods such as {@code 5d} count */
-    public void checkWholePeriods(long origin) {
+    /** The time from which the periods that are saved count, such as {@code 5d}. */
+    public long origin() {
+        return withDrivingStages().stream()
+                .map(Job::timeGroups)
+                .filter(SavedJob::arePeriods)
+                .findFirst()
+                .filter(periods -> periods instanceof FixedPeriods
+                        && !stage.dataset().schema().isTimeless())
+                .map(TimeGroups::range)
+                .orElse(range())
+                .start();
+    }
+
+    /** As {@link #checkWholePeriods}, as far as that needs no catalog. */
+    public void checkInStepWith(long origin) {
+        checkWholePeriods(origin, (_, _) -> false);
+    }
+
+    /**
+     * A driving stage may begin or end inside a period only where its dataset does.
+     *
+     * @param origin the first save's {@link #origin}
+     * @param hasCells whether the stored driver of a job has any at some times
+     */
+    public void checkWholePeriods(long origin, BiPredicate<Job, TimeRange> hasCells) {
         if (stage.dataset().schema().isTimeless()) {
             return;
         }
+        List<Job> jobs = withDrivingStages();
         List<TimeGroups> periods = new ArrayList<>();
-        for (Job job : withDrivingStages()) {
+        for (int depth = 0; depth < jobs.size(); depth++) {
+            Job job = jobs.get(depth);
             TimeGroups own = job.timeGroups();
-            if (own instanceof CalendarPeriods || own instanceof FixedPeriods) {
+            long start = own.range().start();
+            long end = own.range().end();
+            if (arePeriods(own)) {
                 // The outermost periods are the steps that are saved.
-                boolean countsFromOrigin = own instanceof FixedPeriods
+                if (own instanceof FixedPeriods
                         && periods.isEmpty()
-                        && own.range().start() == range().start();
-                if (countsFromOrigin
-                        && (range().start() - origin)
-                                        % own.stretchAround(range().start()).length()
-                                != 0) {
+                        && (start - origin) % own.stretchAround(start).length() != 0) {
                     throw partOfAPeriod(job, own, origin);
                 }
                 periods.add(own);
             }
             for (TimeGroups each : periods) {
-                if (cuts(own.range().start(), each) || cuts(own.range().end(), each)) {
+                boolean isOwnRange = depth == 0;
+                Stream<TimeRange> leftOut = Stream.concat(
+                        periodCutAt(start, each).map(period -> new TimeRange(period.start(), start)).stream(),
+                        periodCutAt(end, each).map(period -> new TimeRange(end, period.end())).stream());
+                if (leftOut.anyMatch(times -> isOwnRange || hasCells.test(jobs.getLast(), times))) {
                     throw partOfAPeriod(job, each, origin);
                 }
             }
         }
+    }
+
+    private static boolean arePeriods(TimeGroups groups) {
+        return groups instanceof CalendarPeriods || groups instanceof FixedPeriods;
     }
 
     /** The saved job, the stage that drives it, the stage that drives that, and so on. */
@@ -78,13 +110,14 @@ public record SavedJob(Stage stage, String fingerprint) {
                 .toList();
     }
 
-    /** Whether a time lies inside one of those periods that pass into the result. */
-    private boolean cuts(long time, TimeGroups periods) {
+    /** The period that a time lies inside of, if that passes into the result. */
+    private Optional<TimeRange> periodCutAt(long time, TimeGroups periods) {
         if (time < periods.range().start() || time > periods.range().end()) {
-            return false;
+            return Optional.empty();
         }
-        long start = periods.stretchAround(time).start();
-        return start != time && (periods.equals(stage.job().timeGroups()) || range().contains(start));
+        return Optional.of(periods.stretchAround(time))
+                .filter(period -> period.start() != time
+                        && (periods.equals(stage.job().timeGroups()) || range().contains(period.start())));
     }
 
     private TrixelException partOfAPeriod(Job job, TimeGroups periods, long origin) {

@@ -52,10 +52,10 @@ public record JobFormulas(
         return values;
     }
 
-    /** Ascending, with at least one of each of the driver's variables that a formula reads. */
-    public int[] drivingLayersIn(Expression formula) {
+    /** Ascending, with at least one of each variable that a formula reads from one join, or from the driver. */
+    public int[] layersIn(Expression formula, int join) {
         Set<Expression.Value> values = new HashSet<>();
-        collectValues(formula, Expression.Value.DRIVER, values);
+        collectValues(formula, join, values);
         return values.stream().mapToInt(this::anyLayerOf).sorted().toArray();
     }
 

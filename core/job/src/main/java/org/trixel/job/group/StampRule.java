@@ -54,9 +54,9 @@ public enum StampRule {
                                 .toArray());
         boolean isMixed = rule != AS_STAMPED
                 && formulas.aggregates().stream()
-                        .anyMatch(aggregate ->
-                                !schema.variablesOf(formulas.drivingLayersIn(aggregate.argument())).stream()
-                                        .allMatch(schema::isStatistic));
+                        .map(aggregate ->
+                                schema.variablesOf(formulas.layersIn(aggregate.argument(), Expression.Value.DRIVER)))
+                        .anyMatch(read -> !read.isEmpty() && read.stream().noneMatch(schema::isStatistic));
         return isMixed ? mixed(schema.calendar()) : rule;
     }
 

@@ -172,6 +172,7 @@ public final class RocksStore implements KeyValueStore {
     /** The tables of a checkpoint are links to the database's own, so it takes next to no room. */
     @Override
     public void export(FileSink sink) throws IOException {
+        long writes = whileOpen(() -> WriteCount.of(database));
         try (StoreTransfer transfer = newTransfer()) {
             runWhileOpen(() -> {
                 try (Checkpoint checkpoint = Checkpoint.create(database)) {
@@ -179,7 +180,7 @@ public final class RocksStore implements KeyValueStore {
                 }
             });
             // A table that no read has met may have rotted, and a backup's receiver cannot tell.
-            var _ = whileOpen(() -> transfer.verify());
+            var _ = whileOpen(() -> transfer.verify(writes));
             transfer.send(sink);
         }
     }

@@ -55,18 +55,18 @@ record StoreTransfer(Path folder) implements AutoCloseable {
         }
         DurableFiles.sync(folder);
         try {
-            return verify(rows);
+            return verify(0, rows);
         } catch (RocksDBException e) {
             throw new IOException("The copy of the catalog is corrupt: " + e.getMessage(), e);
         }
     }
 
     /** Checks every checksum, and reads some rows. */
-    List<Optional<byte[]>> verify(StoreKey... rows) throws RocksDBException {
+    List<Optional<byte[]>> verify(long knownWrites, StoreKey... rows) throws RocksDBException {
         try (Options options = new Options().setMergeOperatorName(WriteCount.OPERATOR);
                 RocksDB database = RocksDB.openReadOnly(options, folder.toString())) {
             database.verifyChecksum();
-            WriteCount.check(database);
+            WriteCount.check(database, knownWrites);
             List<Optional<byte[]>> values = new ArrayList<>();
             for (StoreKey row : rows) {
                 values.add(Optional.ofNullable(database.get(row.bytes())));

@@ -29,8 +29,17 @@ final class WriteCount {
         write.merge(TALLY, encode(1));
     }
 
+    static long of(RocksDB database) throws RocksDBException {
+        return read(database, COUNT);
+    }
+
     static void check(RocksDB database) throws RocksDBException {
-        long lost = read(database, COUNT) - read(database, TALLY);
+        check(database, 0);
+    }
+
+    /** @param known how many writes it must have at least, which shows a loss of the latest too */
+    static void check(RocksDB database, long known) throws RocksDBException {
+        long lost = Math.max(known, of(database)) - read(database, TALLY);
         if (lost != 0) {
             throw new RocksDBException(
                     lost + " earlier writes are missing",

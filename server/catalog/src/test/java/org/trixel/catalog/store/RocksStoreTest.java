@@ -57,6 +57,28 @@ class RocksStoreTest {
         }
     }
 
+    /** RocksDB takes a record that is longer than its manifest for a torn write, and opens the state before it. */
+    @Test
+    void aManifestThatHasRottedIsNotExported() throws IOException {
+        Path folder = root.resolve("state");
+        try (RocksStore store = new RocksStore(folder)) {
+            Path manifest =
+                    folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
+            int nextRecord = (int) Files.size(manifest);
+            PendingWrites writes = new PendingWrites();
+            writes.put(StoreKey.of(new byte[] {1}), new byte[100]);
+            store.write(writes);
+            store.export((_, _) -> {});
+            byte[] bytes = Files.readAllBytes(manifest);
+            bytes[nextRecord + 5] ^= 0x10;
+            Files.write(manifest, bytes);
+
+            assertThatThrownBy(() -> store.export((_, _) -> {}))
+                    .isInstanceOf(StoreFailure.class)
+                    .hasStackTraceContaining("writes are missing");
+        }
+    }
+
     /** RocksDB writes a missing identity anew as it opens, through a file of this name. */
     @Test
     void aStoreThatFoundNoRoomToOpenAgainIsStalledThoughItsDiskHasRoom() throws IOException {

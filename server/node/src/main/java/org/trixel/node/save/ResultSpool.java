@@ -33,6 +33,7 @@ final class ResultSpool implements CellSource {
     private static final int SCRATCH_SHARES = 4;
 
     private final Stage stage;
+    private volatile Schema schema;
     private final FileChannel file;
     private final CheckedValues checked;
     private final long groups;
@@ -40,6 +41,7 @@ final class ResultSpool implements CellSource {
 
     ResultSpool(Stage stage, ScratchSpace scratch) {
         this.stage = stage;
+        schema = stage.dataset().schema();
         groups = stage.job().grouping().count();
         long bytes = stage.job().resultBytes(Long.MAX_VALUE);
         if (bytes > SCRATCH_SHARES * scratch.maxFileBytes()) {
@@ -102,7 +104,12 @@ final class ResultSpool implements CellSource {
 
     @Override
     public Schema schema() {
-        return stage.dataset().schema();
+        return schema;
+    }
+
+    /** A dataset that an earlier release saved keeps the marks that it has. */
+    void describeAs(Schema stored) {
+        schema = stored;
     }
 
     @Override

@@ -58,6 +58,14 @@ record SaveDescriber(CatalogView catalog, JobPlan plan) {
         return new TimeRange(start, Math.max(range.end(), own.length == 0 ? start : own[own.length - 1] + 1));
     }
 
+    /** Whether a job's driver, which must be stored, has cells at some times. */
+    boolean hasCells(Job job, TimeRange times) {
+        return UnitsRead.of(catalog, job.driver(), readOf(job.driver(), times, ruleOf(job)), plan.snapshot())
+                        .keys()
+                        .length
+                > 0;
+    }
+
     private long[] stampsOf(Dataset target, TimeRange times, Rule rule) {
         return UnitsRead.of(catalog, target, readOf(target, times, rule), catalog.version())
                 .keys();

@@ -133,6 +133,7 @@ public record SaveService(
                     layers,
                     PieceCutter.MAX_LAYERS);
         }
+        job.checkWholePeriods(job.origin(), new SaveDescriber(catalog.view(), plan)::hasCells);
         var _ = DatasetCheck.decode(creationOf(plan, job));
         Optional<Dataset> target = existing(caller, job);
         long lastSave = target.flatMap(dataset -> catalog.saves().of(dataset.id()))
@@ -166,7 +167,7 @@ public record SaveService(
                                 + " 'trixel dataset show %1$s --json', or choose another name.",
                         dataset.name());
             }
-            job.checkWholePeriods(first.getOrigin());
+            job.checkInStepWith(first.getOrigin());
         });
         return found;
     }
@@ -180,7 +181,7 @@ public record SaveService(
                                 .with(stage.metadata())))
                 .setSaved(SavedDataset.newBuilder()
                         .setFingerprint(job.fingerprint())
-                        .setOrigin(job.range().start())
+                        .setOrigin(job.origin())
                         .addAllInputs(plan.record().getDatasetsList()))
                 .build();
     }
@@ -193,6 +194,7 @@ public record SaveService(
                 long version = catalog.saves()
                         .versionOf(dataset.id(), plan.id())
                         .orElseGet(() -> {
+                            result.describeAs(dataset.schema());
                             SaveProto save = new SaveDescriber(catalog.view(), plan).describe(dataset);
                             return caller.acting(
                                     "run --save",
