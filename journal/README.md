@@ -11,6 +11,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 
 - [Admission control, and limits on connections](decisions/admission-control.md)
 - [Amplification: small requests that stored data makes large](decisions/amplification.md)
+- [Who reads an array in memory](decisions/arrays-in-memory.md)
 - [Backups of the catalog, and undoing a drop](decisions/backups.md)
 - [Cutting short periods into bands first](decisions/bands-first.md)
 - [Maps of each cell, in bands of whole patches](decisions/bands-of-patches.md)
@@ -20,10 +21,13 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Collection, and dropping datasets](decisions/collection.md)
 - [Compaction](decisions/compaction.md)
 - [Where copies go, and how many must exist before an acknowledgement](decisions/copy-rule.md)
+- [Counting copies at the acknowledgement](decisions/counting-at-the-acknowledgement.md)
 - [Cutting a piece down, and reading split tiles](decisions/cutting-down.md)
 - [Memory accounting for pieces made from pieces](decisions/cutting-memory.md)
+- [One rule for deleting pieces](decisions/deleting-pieces.md)
 - [Scanning a dense field](decisions/dense-scan.md)
 - [Differences for smooth fields](decisions/differences.md)
+- [Ratis never repairs a log](decisions/disk-errors.md)
 - [How values are encoded](decisions/encodings.md)
 - [Means that are stamped at their end](decisions/end-stamps.md)
 - [Bounding what one log entry costs](decisions/entry-limits.md)
@@ -31,6 +35,8 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Sums that are the same in any order](decisions/exact-sums.md)
 - [Why the executor is ours, and why it pulls](decisions/executor.md)
 - [Exporting: nodes pass on stored blocks, and the client decodes them](decisions/export.md)
+- [Failed reads over HTTP](decisions/failed-reads-over-http.md)
+- [A corrected reading does not join the former one](decisions/former-readings.md)
 - [Empty disks that found again, and a node with nobody to ask](decisions/founding.md)
 - [Six gateways at each other site](decisions/gateways.md)
 - [Limits on halos, and cancelling a widening](decisions/halo-limits.md)
@@ -48,6 +54,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A write that was given up on overwrites nothing newer](decisions/late-writes.md)
 - [The launcher: building on demand, and starting in a second](decisions/launcher.md)
 - [A second opinion on a silent leader](decisions/leader-failover.md)
+- [A lease on the right to restricted data](decisions/leases-on-rights.md)
 - [Who gets a full link](decisions/link-priority.md)
 - [Listing jobs without a write for each, and without asking every node](decisions/listing-jobs.md)
 - [Loading an archive with one command](decisions/loading-archives.md)
@@ -59,8 +66,10 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A timeless dataset from many files](decisions/mosaics.md)
 - [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
+- [One verdict for each file of a load](decisions/one-verdict-for-each-file.md)
 - [Refusing overload at the door](decisions/overload.md)
 - [A parent budget for all memory pools](decisions/parent-budget.md)
+- [Which reductions share a stage in Python](decisions/parts-of-a-python-stage.md)
 - [Pieces by layer](decisions/pieces-by-layer.md)
 - [Placing monthly and large timeless data](decisions/placed-timeless-tiles.md)
 - [Stopping a poison job](decisions/poison-jobs.md)
@@ -75,6 +84,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A release archive with the checkout's own launcher](decisions/release-archive.md)
 - [Reshaping the code, and the old names](decisions/renames.md)
 - [Renewing a user, and transferring a dataset](decisions/renewing-users.md)
+- [A unit is replaced only from a file that describes itself alike](decisions/replacing-by-description.md)
 - [Changing the tile map under running jobs and ingests](decisions/reshaping.md)
 - [Restarting every node at once](decisions/restarting-all.md)
 - [Writing result files](decisions/result-files.md)
@@ -146,12 +156,12 @@ Benchmarks and checks as they were run, with the failed ones.
 - [The cost of the Python client](measurements/python-client.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [Release 0.2.0 against `517434b7`](measurements/release-0-2-against-517434b7.md)
-- [The release against the last one and the baseline](measurements/three-commits.md)
 - [What a short command costs](measurements/short-commands.md)
 - [The test suite on four and eight cores](measurements/small-machines.md)
 - [Are the changed fault tests as strict as they were?](measurements/strictness-of-fault-tests.md)
 - [Scheduling the test suite](measurements/suite-time.md)
 - [Ten years on 180 machines](measurements/ten-years-on-180.md)
+- [The release against the last one and the baseline](measurements/three-commits.md)
 - [What waits on 180 machines](measurements/what-waits-on-180.md)
 
 ## Bugs
@@ -205,31 +215,169 @@ How each bug showed, what caused it, and how it was fixed.
 - [B18: a nearly full disk stalled a drain](bugs/b18-nearly-full-disk-stalls-drain.md)
 - [B19: compressed HDF5 chunks were stored as garbage](bugs/b19-hdf5-chunks-garbled.md)
 - [B20: values were invented, lost or half unpacked](bugs/b20-values-misread.md)
+- [B201: `--keep-last` discarded granules that shared only a name](bugs/b201-keep-last-namesakes.md)
+- [B202: a mosaic dropped a failed download](bugs/b202-mosaic-failed-download.md)
+- [B203: a bulk ingest was acknowledged on the copies of dead nodes](bugs/b203-bulk-acknowledged-on-dead-nodes.md)
+- [B204: two names that were not UTF-8 were one granule](bugs/b204-names-that-are-no-text.md)
+- [B205: `--incremental` kept the steps of a withdrawn file](bugs/b205-withdrawn-file.md)
+- [B206: a file was skipped for one that was then refused](bugs/b206-skipped-for-a-refused-file.md)
+- [B207: `--incremental` skipped files whose cells were lost](bugs/b207-incremental-lost-cells.md)
+- [B208: a bulk ingest mixed two editions of a file](bugs/b208-mixed-editions.md)
+- [B209: a wildcard passed over an unreadable folder](bugs/b209-unreadable-folder.md)
 - [B21: a dated file passed as timeless](bugs/b21-dated-file-timeless.md)
+- [B210: `--incremental` missed a change to a TIFF's sidecar](bugs/b210-changed-sidecar.md)
+- [B211: a second export left a deleted granule's file unmentioned](bugs/b211-second-export.md)
 - [B22: of two times, the wrong one was taken](bugs/b22-wrong-time-chosen.md)
+- [B221: `recover --from` swept the last copies of pieces that had moved](bugs/b221-recovery-sweeps-last-copies.md)
+- [B222: before `upgrade finalize`, a plain drop was a purge](bugs/b222-drop-before-finalize.md)
+- [B223: an earlier node took running totals, and summed them](bugs/b223-running-totals-mid-upgrade.md)
+- [B224: an upgrade refused a confirmed job](bugs/b224-confirmed-job-refused.md)
+- [B225: a timeless split stopped joins](bugs/b225-timeless-split.md)
+- [B226: `dataset show --snapshot` described another dataset](bugs/b226-show-another-dataset.md)
+- [B227: a tag kept later ingests](bugs/b227-tag-keeps-later-ingests.md)
+- [B228: an earlier node let a namesake replace a granule](bugs/b228-namesake-mid-upgrade.md)
+- [B229: `recover --from` ended half done](bugs/b229-recovery-ends-half-done.md)
 - [B23: files with other levels were mixed into one series](bugs/b23-levels-mixed.md)
+- [B230: `dataset show` miscounted cells after a delete](bugs/b230-cells-after-delete.md)
 - [B24: a negation, and other parts of a job, were dropped](bugs/b24-job-text-dropped.md)
+- [B241: a revoked operator recovered the catalog](bugs/b241-revoked-operator-recovers.md)
+- [B242: revoked tokens stopped the catalog](bugs/b242-revoked-tokens-stop-catalog.md)
+- [B243: a job under another's expired id got that job's result](bugs/b243-expired-job-id-leaks-result.md)
+- [B244: a revoked operator cancelled another's job](bugs/b244-revoked-user-cancels-job.md)
+- [B245: a reader got a chunk over HTTP long after losing the grant](bugs/b245-revoked-reader-gets-chunk.md)
+- [B246: the withdrawn operator's token added an operator](bugs/b246-withdrawn-operator-token-writes.md)
+- [B247: a revoked user read restricted cells at a site that was cut off](bugs/b247-revoked-user-reads-at-cut-off-site.md)
+- [B248: a signed address outlived `--new-token`](bugs/b248-signed-address-outlives-token.md)
 - [B25: a Zarr result was published cut short](bugs/b25-zarr-result-cut-short.md)
 - [B26: a bulk loader could give one version two answers](bugs/b26-loader-answers-by-node.md)
+- [B261: a curvilinear stage lost its cells](bugs/b261-empty-positions.md)
+- [B262: a save erased a step before its range](bugs/b262-save-erased-earlier-step.md)
+- [B263: a part of a month was saved as the whole](bugs/b263-part-period-through-stage.md)
+- [B264: a cancelled save committed](bugs/b264-cancelled-save-committed.md)
+- [B265: a stage added up running totals](bugs/b265-stage-dropped-marks.md)
+- [B266: bilinear regridding counted a zonal cell twice](bugs/b266-lone-column-twice.md)
+- [B267: steps that were stamped after their bounds moved](bugs/b267-stamps-past-their-bounds.md)
+- [B268: a stage that copied one level crossed between sites](bugs/b268-levels-by-formula.md)
+- [B269: a stage of single cells crossed between sites after a compaction](bugs/b269-replaced-steps-counted.md)
 - [B27: sound files were called damaged](bugs/b27-sound-files-refused.md)
+- [B270: a compaction made a confirmed job too large](bugs/b270-estimate-refused-later.md)
+- [B271: `unmatched` lacked its joins](bugs/b271-unmatched-absent.md)
 - [B28: any user could erase history, and remove nodes](bugs/b28-any-user-erases-history.md)
+- [B281: a member in memory replaced another](bugs/b281-named-member.md)
+- [B282: positions in memory were taken for plain degrees](bugs/b282-positions-in-memory.md)
+- [B283: means in memory were a month late](bugs/b283-methods-in-memory.md)
+- [B284: a surface variable was summed once for each level of another](bugs/b284-surface-variable-per-level.md)
+- [B285: an open slice of descending levels took the other side](bugs/b285-open-level-slice.md)
+- [B286: an open slice of longitudes took other cells](bugs/b286-open-longitude-slice.md)
+- [B287: a slice dropped a float32 level at its end](bugs/b287-float32-level-slice.md)
+- [B288: `store.query` dropped a `!` and a repeated key](bugs/b288-second-job-parser.md)
+- [B289: reducing a written job's result lost its outer boxes](bugs/b289-written-stage-outer-boxes.md)
 - [B29: any user could use up all splits](bugs/b29-any-user-uses-up-splits.md)
+- [B290: an old handle read a part of a new dataset](bugs/b290-old-handle.md)
+- [B291: An entry with `%` in its name is missing over HTTP, or is another](bugs/b291-percent-in-entry.md)
+- [B292: GDAL 3.6 reads a chunk's error as missing values](bugs/b292-gdal-without-name.md)
+- [B293: xarray on zarr-python 2 reads a dead node as missing values](bugs/b293-zarr-python-2.md)
+- [B294: a download beside an ingest crashed Python](bugs/b294-netcdf-from-two-threads.md)
+- [B295: standardized anomalies were refused as a circle](bugs/b295-false-circle-of-stages.md)
+- [B296: GDAL reads a dead node as missing values](bugs/b296-gdal-dead-node.md)
+- [B297: a slice of months over the new year took the others](bugs/b297-month-slice.md)
+- [B298: selected regions were downloaded without their names](bugs/b298-region-names-through-stages.md)
+- [B299: Python 3.13 refuses a node's certificate](bugs/b299-key-identifiers.md)
 - [B30: a removed node kept the Raft port](bugs/b30-removed-node-keeps-raft.md)
 - [B30: a misled node passed on a false catalog](bugs/b30a-false-catalog-spread.md)
 - [B30: four attempts on what is left, which failed](bugs/b30b-attempts-on-the-rest.md)
 - [B31: the keys of every job's regions were kept](bugs/b31-keys-of-jobs-kept.md)
+- [B311: ECMWF's monthly means in GRIB1 were a month early](bugs/b311-grib1-monthly-means.md)
+- [B312: seasonal forecasts' means were a month late](bugs/b312-grib1-seasonal-means.md)
+- [B313: NARR's rain was a probability](bugs/b313-grib1-local-tables.md)
+- [B314: MRMS's ZDR lost its values of -1 and -3](bugs/b314-mrms-zdr.md)
+- [B315: an unscaled TIFF was unpacked again](bugs/b315-tiff-unpacked-twice.md)
+- [B316: pixels under an alpha band counted](bugs/b316-tiff-masks.md)
+- [B317: a TIFF of another quantity joined a series](bugs/b317-tiff-series.md)
+- [B318: of several arrays with one name, only the last was kept](bugs/b318-arrays-of-one-name.md)
+- [B319: echo tops of another threshold replaced the stored ones](bugs/b319-echo-tops.md)
 - [B32: an ingest stream kept its unknown fields](bugs/b32-unknown-fields-kept.md)
+- [B320: ODIM volumes with quality fields were called damaged](bugs/b320-odim-quality.md)
+- [B321: GDAL's `valid_range={150,400}` was refused](bugs/b321-tiff-lists.md)
+- [B322: the user's `PROJ_DATA` made sound files fail](bugs/b322-users-proj.md)
+- [B323: the job offered for WRF's heat flux was 13 times too large](bugs/b323-wrf-signed-totals.md)
+- [B324: NetCDF on another datum was misplaced](bugs/b324-netcdf-datums.md)
+- [B325: a cut ragged file moved observations](bugs/b325-ragged-subsets.md)
+- [B326: only one quantity of a ragged file could be read](bugs/b326-ragged-quantities.md)
+- [B327: GRIB2 in millidegrees was misplaced](bugs/b327-grib2-subdivisions.md)
 - [B33: a join within bounds held thousands of totals at once](bugs/b33-totals-held-at-once.md)
 - [B34: the debug log had the tokens](bugs/b34-debug-log-has-tokens.md)
+- [B344: one reader of a large map always got 503](bugs/b344-chunks-charged-for-axes.md)
+- [B347: a full temporary folder broke a node for good](bugs/b347-full-temporary-folder.md)
+- [B349: a long ingest gave up when its site was cut off](bugs/b349-silent-work-counted-as-waiting.md)
 - [B35: certificates ended after ten years, and nothing said so](bugs/b35-certificates-expire.md)
+- [B350: a node refused its own data in another locale](bugs/b350-other-locale.md)
+- [B351: A polar trixel's colour covers a quarter of the Earth](bugs/b351-trixel-fills-outside.md)
+- [B352: A grid across the date line is stretched round the Earth](bugs/b352-pacific-grid-stretched.md)
+- [B353: A series' axis loses its first digits](bugs/b353-axis-loses-digits.md)
+- [B354: A refused job stands beside the last job's map](bugs/b354-refused-job-beside-old-map.md)
+- [B355: Extreme values take the colour of others](bugs/b355-colours-cut-off.md)
+- [B356: The last box is painted over the first](bugs/b356-last-box-over-first.md)
+- [B357: The reading keeps the earlier day's value](bugs/b357-stale-reading.md)
+- [B358: A tab's next user reads the last user's job](bugs/b358-job-outlives-sign-out.md)
 - [B36: a job that waited for merge memory neither ended nor timed out](bugs/b36-merge-memory-no-timeout.md)
+- [B361: a scenario in a group replaced another](bugs/b361-group-attributes.md)
+- [B362: a selected scenario replaced another](bugs/b362-global-coordinates.md)
+- [B363: NetCDF-4's words lost their letters](bugs/b363-netcdf4-letters.md)
+- [B364: EAMxx's means were a month late](bugs/b364-eamxx-means.md)
+- [B365: a mark for missing cells was passed over](bugs/b365-unread-marks.md)
+- [B366: an answer about one Zarr fill was applied to another](bugs/b366-zarr-fill-answer.md)
+- [B367: a valid range in netCDF-C's Zarr hid every value](bugs/b367-nczarr-types.md)
+- [B368: unwritten doubles in netCDF-C's Zarr were data](bugs/b368-nczarr-default-fill.md)
+- [B369: WRF's rain in daily buckets was summed many times](bugs/b369-wrf-periods.md)
 - [B37: frozen nodes stretched the timeout](bugs/b37-result-overruns-timeout.md)
+- [B370: a result by step was a month late when ingested](bugs/b370-result-by-step-late.md)
+- [B371: an export gave running totals false bounds](bugs/b371-export-of-totals.md)
+- [B372: an empty Zarr store was passed over unnamed](bugs/b372-empty-store.md)
+- [B373: an ingest that had waited was acknowledged on the copies of dead nodes](bugs/b373-waiting-ingest-acknowledged-on-dead-nodes.md)
+- [B374: an ingest exited with 2, and stored everything](bugs/b374-refused-ingest-takes-effect.md)
+- [B375: a Python save gave up when its site was cut off](bugs/b375-python-save-cut-off.md)
+- [B376: a Python bulk ingest was lost with its site](bugs/b376-python-bulk-ingest-cut-off.md)
 - [B38: a submitted job ignored the limit on bytes between sites](bugs/b38-limit-between-sites.md)
+- [B381: one failed read erased a voter's log](bugs/b381-read-error-erases-raft-log.md)
+- [B382: a failed sync left a hole in a voter's log](bugs/b382-failed-sync-leaves-hole.md)
+- [B383: one failed stat overwrote a node's identity](bugs/b383-stat-error-overwrites-identity.md)
+- [B384: a loss of power emptied a new cluster's files](bugs/b384-power-loss-empties-cluster-folder.md)
+- [B385: a save stored a damaged scratch file](bugs/b385-save-stores-damaged-scratch.md)
+- [B386: a disk without inodes looked well](bugs/b386-stalled-repair-counts-as-progress.md)
+- [B387: a comma in `dir` stopped a new node](bugs/b387-comma-in-data-folder.md)
+- [B388: a host with an underscore stopped the federation](bugs/b388-host-with-underscore.md)
 - [B39: summaries and partials that were single cells crossed between sites](bugs/b39-single-cells-crossed.md)
+- [B391: a backup of a damaged catalog replaced a good one](bugs/b391-damaged-backup-replaces-good-one.md)
+- [B392: a stale node's catalog had less than the backup](bugs/b392-stale-node-defeats-backup.md)
+- [B393: the critical alert resolved when the last node died](bugs/b393-no-alert-when-all-are-dead.md)
+- [B394: installed under umask 027, no node started](bugs/b394-strict-umask.md)
+- [B395: a gateway without a route to its site was believed](bugs/b395-gateway-believed.md)
+- [B397: `cluster up` waited five minutes for a lost catalog](bugs/b397-cluster-up-waits-for-lost-catalog.md)
 - [B40: the byte counters left out cancelled calls](bugs/b40-counters-missed-cancelled-calls.md)
+- [B402: an ingest that failed over counted `out_of_range` twice](bugs/b402-out-of-range-twice.md)
+- [B403: a node whose index could not be loaded stopped splits](bugs/b403-failed-index-stops-splits.md)
 - [B41: long tracks made a dataset unreadable](bugs/b41-long-tracks-unreadable.md)
+- [B410: a mask with levels was read at its first only](bugs/b410-mask-with-levels.md)
+- [B411: options for data in memory were passed over](bugs/b411-options-in-memory.md)
+- [B412: a second reduction counted cells outside a curvilinear selection](bugs/b412-curvilinear-selection.md)
+- [B413: an instant without a method moved with the sums beside it](bugs/b413-unmarked-instant-moved.md)
+- [B414: a stage by step made means of instants](bugs/b414-stage-made-instants-means.md)
+- [B415: a window over an instant moved it](bugs/b415-self-join-moved-instants.md)
+- [B416: a CORDEX scenario or a CMIP5 member in memory replaced another](bugs/b416-runs-in-memory.md)
+- [B417: later arrays forgot the chosen positions](bugs/b417-choices-in-memory.md)
+- [B418: `coords` and `sel` disagreed about steps stamped at their end](bugs/b418-end-stamped-labels.md)
+- [B419: a slice between a grid's own float32 positions dropped its end](bugs/b419-float32-positions.md)
 - [B42: a job needed a lost piece of which it could see no cell](bugs/b42-replaced-cells-still-needed.md)
+- [B420: in GDAL's Zarr, another run replaced the stored one](bugs/b420-gdal-zarr-runs.md)
+- [B421: GDAL's Zarr of several steps was refused](bugs/b421-gdal-zarr-steps.md)
+- [B422: an export forgot its dataset's constants](bugs/b422-export-constants.md)
+- [B423: a saved dataset's regions got another stage's names](bugs/b423-labels-of-another-stage.md)
+- [B425: a dataset that 0.2.0 saved could not be refreshed](bugs/b425-earlier-save-not-refreshed.md)
+- [B426: a quality flag in a formula was refused](bugs/b426-flag-in-a-formula-refused.md)
 - [B43: an ingest was acknowledged on the receipts of dead nodes](bugs/b43-receipts-of-dead-nodes.md)
+- [B434: a refresh stored overlapping periods](bugs/b434-periods-out-of-step.md)
+- [B435: a rotted manifest made a backup of an older catalog](bugs/b435-rotted-manifest-backed-up.md)
 - [B44: after a recovery, a site and two nodes could be a quorum](bugs/b44-too-few-seats-after-a-recovery.md)
 - [B45: a recovery went ahead without a voter that it did not know of](bugs/b45-recovery-overlooks-a-voter.md)
 - [B46: a Zarr store that was moved during its ingest was stored as missing](bugs/b46-zarr-store-moved.md)
