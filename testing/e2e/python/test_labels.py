@@ -81,6 +81,7 @@ def test_a_curvilinear_grid_is_cut_at_its_own_float32_positions(projected):
 
 def test_a_curvilinear_selection_holds_through_stages(projected):
     counts = projected.sel(lat=slice(40.2, None), lon=slice(179, 181)).count("time")
+    assert counts.match_cell(projected.max("time")).count().compute() == 4
     assert counts.min().compute() == 2
     assert counts.count([]).count().compute() == 4
 
@@ -93,6 +94,7 @@ def test_steps_stamped_at_their_end_are_listed_as_they_are_read(store):
     means.v.attrs["cell_methods"], means.instant.attrs["cell_methods"] = "time: mean", "time: point"
     store.ingest("means", means, create=True)
     stored = store["means"]
+    assert stored.instant.count().to_job()["time"][0] == "2020-02-01"
     for x, march in ((stored.v, edges[3]), (stored.instant, edges[2])):
         for label, stamp in (("2020-03", march), (edges[5], edges[5])):
             assert list(x.sel(time=label).coords["time"].values) == [stamp]

@@ -64,7 +64,7 @@ class Description:
     def steps(self, read: Collection[str] = ()) -> np.ndarray[Any, np.dtype[np.int64]]:
         """The stamps; or the times by which a job that reads those variables selects them. Empty unless asked for."""
         coverage = self.message.coverage
-        runs = coverage.steps if set(read).isdisjoint(coverage.moved_variables) else coverage.moved_steps
+        runs = (set(read) & set(coverage.moved_variables) and coverage.moved_steps) or coverage.steps
         return np.concatenate(
             [np.empty(0, np.int64), *(run.first + run.interval * np.arange(run.count) for run in runs)]
         )
@@ -188,9 +188,11 @@ class PinnedCoverage:
         self.catalog = catalog
         self._known: dict[tuple[str, ...], Description] = {}
 
-    def times(self, dataset: Stored) -> tuple[int, int] | None:
-        coverage = self.described(dataset).message.coverage
-        return (coverage.job_times.start, coverage.job_times.end) if coverage.HasField("job_times") else None
+    def times(self, dataset: Stored, read: Collection[str]) -> tuple[int, int] | None:
+        message = self.described(dataset).message
+        moved = set(message.coverage.moved_variables)
+        covered = message.times if read and moved and moved.isdisjoint(read) else message.coverage.job_times
+        return (covered.start, covered.end) if message.coverage.HasField("job_times") else None
 
     def box(self, dataset: Stored) -> Box | None:
         return self.described(dataset, wants_coverage=True).box()

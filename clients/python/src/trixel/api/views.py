@@ -11,7 +11,7 @@ from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.query import limits
 from trixel.query.area import MICRO
-from trixel.query.expression import Expression, Variable, all_levels, walk
+from trixel.query.expression import Expression, Variable, all_levels
 from trixel.query.formulas import Formulas, plain
 from trixel.query.frames import Cells, Degrees, Reduction, Shape, Source, Stored, Trixels
 from trixel.query.model import Query
@@ -53,11 +53,9 @@ def _selected_steps(cells: Cells, query: Query, coverage: PinnedCoverage) -> np.
     dataset = coverage.described(cells.source, wants_steps=True)
     if not len(stamps := dataset.steps()):
         return stamps
-    variables = [node for node in walk(*query.entries.values()) if isinstance(node, Variable)]
-    own = [each for each in variables if not each.join]
-    own = own or [each for each in variables if each.join and each.join.source == cells.source]
-    taken_as = dataset.steps([str(each.content) for each in own] or dataset.message.coverage.moved_variables)
-    start, end = limits.range_of(cells, coverage)
+    read = limits.variables_read(cells, *query.entries.values())
+    taken_as = dataset.steps(read or dataset.message.coverage.moved_variables)
+    start, end = limits.range_of(cells, coverage, read)
     return stamps[(start <= taken_as) & (taken_as < end)]
 
 

@@ -8,7 +8,18 @@ from typing import Any
 from trixel.errors import bad_job
 from trixel.query import limits, regions
 from trixel.query.area import MICRO
-from trixel.query.expression import Aggregate, Expression, Level, Number, Text, all_levels, call
+from trixel.query.expression import (
+    NULL,
+    Aggregate,
+    Expression,
+    Level,
+    Number,
+    Text,
+    Variable,
+    all_levels,
+    call,
+    rewrite,
+)
 from trixel.query.formulas import Formulas, counted_once, members, plain, shared_masks, unmasked, unused
 from trixel.query.frames import Cells, Degrees, Grid, Reduction, Shape, Source, Stage, Stored, Trixels
 from trixel.query.grouping import as_reduction
@@ -84,6 +95,7 @@ class _Compiler:
     ) -> dict[str, Any]:
         if isinstance(frame, WrittenJob):
             return self._rewritten(frame, entries)
+        entries = {name: rewrite(entry, self._within_selection) for name, entry in entries.items()}
         frame, entries = self._parts.assign(frame, entries)
         levels = all_levels(*kept, *entries.values(), *(classes.of for classes in frame.classes))
         pooled = [level for level in levels.values() if level not in kept]
@@ -92,12 +104,13 @@ class _Compiler:
         compute = {name: formulas.write(unmasked(counted_once(each, pooled), masks)) for name, each in entries.items()}
         masks += limits.earlier_selections(frame.cells.source, self._coverage)
         where = formulas.write(reduce(partial(call, "and"), masks)) if masks else None
+        read = limits.variables_read(frame.cells, *entries.values(), *(classes.of for classes in frame.classes))
         group = self._group(frame, kept, formulas)
         return _without_empty(
             {
                 "from": self._source_name(frame.cells.source),
                 "join": formulas.joins(),
-                "time": limits.time_of(frame.cells, self._coverage),
+                "time": limits.time_of(frame.cells, self._coverage, read),
                 "region": limits.region_of(frame, self._coverage),
                 "for_each": formulas.for_each,
                 "select": formulas.select(),
@@ -106,6 +119,13 @@ class _Compiler:
                 "compute": compute,
             }
         )
+
+    def _within_selection(self, node: Expression) -> Expression:
+        """A curvilinear partner by `cell` has the driver's positions, and is missing where it was not selected."""
+        if isinstance(node, Variable) and node.join and ("match", "cell") in node.join.options:
+            for condition in limits.earlier_selections(node.join.source, self._coverage):
+                node = call("if", condition, node, NULL)
+        return node
 
     def _group(self, reduction: Reduction, kept: tuple[Level, ...], formulas: Formulas) -> dict[str, Any]:
         by: dict[str, Any] = {}

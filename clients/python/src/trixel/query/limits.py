@@ -1,12 +1,13 @@
 """A job's `time` and `region`: the selection, with the driver's coverage in place of each omitted limit."""
 
+from collections.abc import Collection
 from functools import cache
 from typing import Protocol
 
 from trixel import times
 from trixel.errors import bad_job
 from trixel.query.area import HALF_TURN, MICRO, TURN, Area, Box, wrapped
-from trixel.query.expression import Expression, Number, Text, call
+from trixel.query.expression import Expression, Number, Text, Variable, call, walk
 from trixel.query.frames import MAP, Cells, Degrees, Grid, Reduction, Source, Stage, Stored
 from trixel.query.regions import Regions
 from trixel.query.written import WrittenJob
@@ -15,7 +16,7 @@ from trixel.query.written import WrittenJob
 class Coverage(Protocol):
     """What datasets cover at the snapshot of the job that is being compiled."""
 
-    def times(self, dataset: Stored) -> tuple[int, int] | None: ...
+    def times(self, dataset: Stored, read: Collection[str]) -> tuple[int, int] | None: ...
 
     def box(self, dataset: Stored) -> Box | None: ...
 
@@ -23,18 +24,26 @@ class Coverage(Protocol):
         """The shortest `time` of a job that takes in the step with this stamp."""
 
 
-def time_of(cells: Cells, coverage: Coverage) -> list[str] | None:
+def variables_read(cells: Cells, *formulas: Expression) -> list[str]:
+    """Those that decide whether a job takes steps as before their stamps: the driver's, or else its self-joins'."""
+    variables = [node for node in walk(*formulas) if isinstance(node, Variable)]
+    own = [each for each in variables if not each.join]
+    own = own or [each for each in variables if each.join and each.join.source == cells.source]
+    return [each.content for each in own if isinstance(each.content, str)]
+
+
+def time_of(cells: Cells, coverage: Coverage, read: Collection[str]) -> list[str] | None:
     shape = cells.source.shape
     if not shape.has_time or (isinstance(cells.source, Stage) and cells.start is None and cells.end is None):
         return None
-    return [times.iso(time, shape.calendar) for time in range_of(cells, coverage)]
+    return [times.iso(time, shape.calendar) for time in range_of(cells, coverage, read)]
 
 
-def range_of(cells: Cells, coverage: Coverage) -> tuple[int, int]:
+def range_of(cells: Cells, coverage: Coverage, read: Collection[str] = ()) -> tuple[int, int]:
     start, end = cells.start, cells.end
     if start is not None and end is not None:
         return _instant(cells.source, start, coverage) if end == start + 1 else (start, end)
-    first, last = _covered_times(cells.source, coverage)
+    first, last = _covered_times(cells.source, coverage, read)
     # A limit beyond the coverage still gives a job, which scans nothing, and warns of that.
     if start is not None:
         return start, max(last, start + 1)
@@ -56,9 +65,9 @@ def _midnight(time: int) -> int:
     return time - time % times.DAY
 
 
-def _covered_times(source: Source, coverage: Coverage) -> tuple[int, int]:
+def _covered_times(source: Source, coverage: Coverage, read: Collection[str]) -> tuple[int, int]:
     if isinstance(source, Stored):
-        if (covered := coverage.times(source)) is None:
+        if (covered := coverage.times(source, read)) is None:
             raise bad_job(f"Dataset '{source.name}' has no cells at this snapshot. Ingest some, or select a time.")
         return _midnight(covered[0]), covered[1]
     if isinstance(source.reduction, WrittenJob):

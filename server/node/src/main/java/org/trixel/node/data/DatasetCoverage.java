@@ -146,9 +146,7 @@ final class DatasetCoverage {
                 Cadence.of(units, schema.calendar()).ifPresent(cadence -> addGaps(coverage, cadence, units));
                 if (key.hasSteps()) {
                     addRuns(coverage::addStepsBuilder, units);
-                    moves.timesOf(units)
-                            .ifPresent(times ->
-                                    addRuns(coverage.addAllMovedVariables(moved)::addMovedStepsBuilder, times));
+                    moves.timesOf(units).ifPresent(times -> addRuns(coverage::addMovedStepsBuilder, times));
                 }
             }
         }
@@ -163,13 +161,14 @@ final class DatasetCoverage {
     /** Jobs take some steps as a millisecond before their stamps, depending on which variables they read. */
     private void addTimes(DatasetDescription.Builder description, Schema schema, DatasetSurvey survey, long snapshot) {
         TimeRange stamps = span(survey);
-        int moved = movedVariables(schema, snapshot).size();
-        boolean firstMayMove = moved > 0 && isStampedAtEnd(survey.first().orElseThrow());
-        boolean lastMustMove = moved == schema.variables().size()
+        List<String> moved = movedVariables(schema, snapshot);
+        boolean firstMayMove = !moved.isEmpty() && isStampedAtEnd(survey.first().orElseThrow());
+        boolean lastMustMove = moved.size() == schema.variables().size()
                 && isStampedAtEnd(survey.last().orElseThrow());
         description
                 .setTimes(ModelWire.encode(stamps))
                 .getCoverageBuilder()
+                .addAllMovedVariables(moved)
                 .setJobTimes(ModelWire.encode(new TimeRange(
                         firstMayMove
                                 ? StampRule.ofStatistics(schema.calendar())
