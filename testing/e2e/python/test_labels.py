@@ -139,7 +139,8 @@ def test_a_written_job_keeps_its_outer_boxes_as_a_stage(store, edges):
     region = dict(zip(("south", "north", "west", "east"), edges, strict=True))
     job = {"from": "globe", "time": ["2020-01-01", "2020-01-03"], "compute": {"n": "count(globe.v)"}}
     n = store.query(job | {"region": region, "group": {"degrees": 10, "time": "day"}}).n
-    for further in (n.sel(lat=slice(-80, None)), n.groupby(tx.degrees(30)).sum(), n.sum("time")):
+    monthly = n.resample(time="MS").sum().sel(time="2020")
+    for further in (monthly, n.sel(lat=slice(-80, None)), n.groupby(tx.degrees(30)).sum(), n.sum("time")):
         assert further.sum().compute() == n.compute().sum()
 
 

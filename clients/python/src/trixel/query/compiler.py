@@ -47,6 +47,7 @@ class _Compiler:
         self._datasets: set[str] = set()
         self._names: dict[Stage, str] = {}
         self._variables: dict[Stage, dict[Expression, str]] = {}
+        self._readers: dict[Source, Cells] = {}
         self._outdated: dict[Stage, None] = {}
         self._with: dict[str, Any] = {}
 
@@ -61,7 +62,10 @@ class _Compiler:
             stage, _ = self._outdated.popitem()
             variables = {name: formula for formula, name in self._variables[stage].items()}
             variables = variables or {"cells": Aggregate((Number(1),), "count")}
-            self._with[self._names[stage]] = self._job(stage.reduction, stage.kept, variables)
+            frame = stage.reduction
+            if isinstance(frame, Reduction) and stage in self._readers:
+                frame = limits.in_whole_periods(frame, self._readers[stage], self._coverage)
+            self._with[self._names[stage]] = self._job(frame, stage.kept, variables)
         if hidden := self._datasets & self._with.keys():
             raise bad_job(f"A stage would hide the dataset '{hidden.pop()}'. Write this job for store.query.")
         return ({"with": self._with} if self._with else {}) | job
@@ -97,6 +101,8 @@ class _Compiler:
             return self._rewritten(frame, entries)
         entries = {name: rewrite(entry, self._within_selection) for name, entry in entries.items()}
         frame, entries = self._parts.assign(frame, entries)
+        if (frame.cells.start, frame.cells.end) != (None, None):
+            self._readers.setdefault(frame.cells.source, frame.cells)
         levels = all_levels(*kept, *entries.values(), *(classes.of for classes in frame.classes))
         pooled = [level for level in levels.values() if level not in kept]
         formulas = Formulas(frame.cells.source, levels.values(), self._source_name, self._variable_name)

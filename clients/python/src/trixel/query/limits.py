@@ -1,6 +1,7 @@
 """A job's `time` and `region`: the selection, with the driver's coverage in place of each omitted limit."""
 
 from collections.abc import Collection
+from dataclasses import replace
 from functools import cache
 from typing import Protocol
 
@@ -74,12 +75,35 @@ def _covered_times(source: Source, coverage: Coverage, read: Collection[str]) ->
         raise bad_job("Give both ends of a slice of the times of store.query.")
     start, end = range_of(source.reduction.cells, coverage)
     # A stage's first step is the start of its first period.
-    calendar = source.shape.calendar
-    date = times.date_of(start, calendar)
-    months = {"year": 1, "season": date.month // 3 * 3, "month": date.month}
-    if (period := source.reduction.time) in months:
-        return times.month_start(date.year, months[period], calendar), end
-    return start - start % {"day": times.DAY, "hour": times.HOUR}.get(period or "", 1), end
+    return _period_around(start, source.reduction)[0], end
+
+
+def _period_around(time: int, reduction: Reduction) -> tuple[int, int]:
+    """Only the time itself, unless the periods are the calendar's."""
+    calendar = reduction.shape.calendar
+    date = times.date_of(time, calendar)
+    months = {"year": (1, 12), "season": (date.month // 3 * 3, 3), "month": (date.month, 1)}
+    if (period := reduction.time) in months:
+        first, count = months[period]
+        return times.month_start(date.year, first, calendar), times.month_start(date.year, first + count, calendar)
+    length = {"day": times.DAY, "hour": times.HOUR}.get(period or "", 1)
+    return time - time % length, time - time % length + length
+
+
+def in_whole_periods(stage: Reduction, reader: Cells, coverage: Coverage) -> Reduction:
+    """A save takes only whole periods. An omitted limit takes in the rest of its period, if the reader selects that."""
+    cells, root = stage.cells, stage.cells.source
+    while isinstance(root, Stage):
+        if isinstance(root.reduction, WrittenJob):
+            return stage
+        root = root.reduction.cells.source
+    first, last = range_of(cells, coverage)
+    start, end = _period_around(first, stage)[0], _period_around(last - 1, stage)[1]
+    if cells.start is None and reader.start is not None and reader.start <= start < first:
+        cells = replace(cells, start=start)
+    if cells.end is None and reader.end is not None and last < end <= reader.end:
+        cells = replace(cells, end=end)
+    return replace(stage, cells=cells)
 
 
 def region_of(reduction: Reduction, coverage: Coverage) -> dict[str, float] | None:
