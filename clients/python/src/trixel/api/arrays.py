@@ -19,7 +19,7 @@ from trixel.api.groups import Entry, GroupBy, Key, aggregated, regridded
 from trixel.api.matches import Matches
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Formula, Reductions
-from trixel.errors import NotFound, bad_job
+from trixel.errors import Error, NotFound, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.query import grouping, joining, selection
 from trixel.query.expression import NULL, Expression, Text, call, number
@@ -137,7 +137,11 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         if self._store._catalog.snapshot is not None:
             raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
         self._submission().save(str(name))
-        return self._store[name]
+        try:
+            return self._store[name]
+        except Error as error:
+            # A refusal would say that nothing was changed.
+            raise Unavailable("CATALOG_UNAVAILABLE", f"'{name}' was saved, but could not be opened. {error}") from None
 
     @property
     def values(self) -> Never:

@@ -46,10 +46,12 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.NodeAnswer;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.testing.KnownBug;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** One node's calls to a site that is too large to connect to, over real sockets. */
@@ -209,6 +211,31 @@ class ForwardingTest {
 
         assertThat(wasAsked).isDone();
         assertThat(pongs).containsOnlyKeys(far);
+    }
+
+    @Test
+    void aGatewayThatBlamesTwoNodesIsNotBelieved() {
+        List<Member> asked = behindGateways().subList(0, 2);
+        KnownBug.breaks("B445", "both are heard", heardPastAGatewayThatReaches(List.of(), asked) == asked.size());
+    }
+
+    @Test
+    void aGatewayThatReachesOneNeighbourIsNotBelievedAboutTheRest() {
+        List<Member> asked = behindGateways();
+        KnownBug.breaks(
+                "B446", "all are heard", heardPastAGatewayThatReaches(asked.subList(0, 1), asked) == asked.size());
+    }
+
+    private int heardPastAGatewayThatReaches(List<Member> reached, List<Member> asked) {
+        farRoutes.get(far.indexOf(network.peersAt("b").getFirst())).stream(
+                PeersGrpc.getAskAllMethod(),
+                PEER,
+                (_, _, replies) -> asked.forEach(node -> {
+                    NodeAnswer.Builder answer = NodeAnswer.newBuilder().setNode(node.name());
+                    replies.accept((reached.contains(node) ? answer.setReply(ByteString.EMPTY) : answer).build());
+                }));
+        return network.askAll(asked, PeersGrpc.getHealthMethod(), HealthRequest.getDefaultInstance(), LIMIT)
+                .size();
     }
 
     private List<Member> behindGateways() {
