@@ -1,6 +1,7 @@
 """Every node loses its catalog, and a backup founds it again on their pieces."""
 
 import contextlib
+import json
 import shutil
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import numpy as np
 
 from harness.cluster import eventually, trixel
 from harness.files import write_grid
-from harness.known import running
+from harness.known import known_bug, promise, running
 from harness.users import User
 from harness.weather import MAIN_JOB, Weather
 
@@ -146,6 +147,31 @@ def test_a_backup_outlives_compaction_and_every_holder_of_a_tile(start_federatio
     cluster.call("member", "remove", *first, folder=cluster.folder).succeeded()
     cluster.await_full_replication()
     mirror.check(FEED_JOB | {"group": {"degrees": 60}})
+
+
+@known_bug("B404")
+def test_a_backup_outlives_every_member_that_it_names(start_federation):
+    mirror = start_federation(1, 1)
+    cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"
+    kept = feed(mirror, 0)
+    cluster.json("backup", "-o", backup)
+    first = cluster.names()
+    later = cluster.add(cluster.sites()[0], count=1)
+    trixel("cluster", "remove-node", *first, dir=cluster.folder).succeeded()
+
+    wipe_catalogs(cluster, *later)
+    outcome = cluster.call("recover", "--folder", cluster.folder, "--from", backup, "--json")
+    promise(outcome.status == 0, outcome)
+    recovered = json.loads(outcome.stdout)
+    assert (recovered["version"], recovered["used_backup"], recovered["gone"]) == (kept, True, [])
+    assert recovered["voters"] == later
+    mirror.check(FEED_JOB)
+
+    cluster.call("member", "drain", *first).succeeded()
+    cluster.call("member", "remove", *first, folder=cluster.folder).succeeded()
+    cluster.await_full_replication()
+    assert feed(mirror, 1) == recovered["next_version"]
+    mirror.check(FEED_JOB)
 
 
 def test_a_stale_survivors_catalog_has_every_cell_of_the_backup(start_federation):
