@@ -1,7 +1,6 @@
 """Every node loses its catalog, and a backup founds it again on their pieces."""
 
 import contextlib
-import json
 import shutil
 from pathlib import Path
 
@@ -9,7 +8,7 @@ import numpy as np
 
 from harness.cluster import eventually, trixel
 from harness.files import write_grid
-from harness.known import known_bug, promise, running
+from harness.known import running
 from harness.users import User
 from harness.weather import MAIN_JOB, Weather
 
@@ -149,7 +148,6 @@ def test_a_backup_outlives_compaction_and_every_holder_of_a_tile(start_federatio
     mirror.check(FEED_JOB | {"group": {"degrees": 60}})
 
 
-@known_bug("B404")
 def test_a_backup_outlives_every_member_that_it_names(start_federation):
     mirror = start_federation(1, 1)
     cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"
@@ -160,9 +158,7 @@ def test_a_backup_outlives_every_member_that_it_names(start_federation):
     trixel("cluster", "remove-node", *first, dir=cluster.folder).succeeded()
 
     wipe_catalogs(cluster, *later)
-    outcome = cluster.call("recover", "--folder", cluster.folder, "--from", backup, "--json")
-    promise(outcome.status == 0, outcome)
-    recovered = json.loads(outcome.stdout)
+    recovered = cluster.json("recover", "--folder", cluster.folder, "--from", backup)
     assert (recovered["version"], recovered["used_backup"], recovered["gone"]) == (kept, True, [])
     assert recovered["voters"] == later
     mirror.check(FEED_JOB)

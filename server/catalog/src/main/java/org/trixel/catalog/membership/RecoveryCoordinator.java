@@ -16,6 +16,7 @@ import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CommandWriter;
 import org.trixel.catalog.peer.RecoveryInbox.Successor;
+import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SurvivingLogs;
@@ -31,6 +32,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
@@ -159,12 +161,16 @@ public final class RecoveryCoordinator {
         }
 
         LogEnd kept = mostAdvanced(fenced.values());
-        List<VoterSeat> seats = RecoveredSeats.choose(
-                membersAfter(kept),
-                node.replica().view().seatPlan(),
-                Maps.transformValues(
-                        Maps.filterValues(fenced, Standing::hasBootstrap),
-                        answer -> VoterSeat.parse(answer.getNewSeat())));
+        Federation members = membersAfter(kept);
+        SeatPlan plan = node.replica().view().seatPlan();
+        Map<Member, VoterSeat> survivors = Maps.transformValues(
+                Maps.filterValues(fenced, Standing::hasBootstrap), answer -> VoterSeat.parse(answer.getNewSeat()));
+        Recovery.Builder recovery = Recovery.newBuilder();
+        if (survivors.containsKey(node.self()) && members.members().stream().noneMatch(survivors::containsKey)) {
+            recovery.setFoundersJoin(new FoundersJoin(node, peers).propose(List.copyOf(survivors.keySet())));
+            members = members.with(node.self(), MemberSettings.DEFAULT);
+        }
+        List<VoterSeat> seats = RecoveredSeats.choose(members, plan, survivors);
         if (seats.isEmpty()) {
             throw unfinished("no member of the federation answers");
         }
@@ -172,7 +178,7 @@ public final class RecoveryCoordinator {
                 .setId(UUID.randomUUID().toString())
                 .clearSeats()
                 .addAllSeats(seats.stream().map(VoterSeat::id).toList())
-                .setRecovery(Recovery.newBuilder()
+                .setRecovery(recovery
                         .setOrigin(survey.getOrigin())
                         .setNumber(number)
                         .setTimeMillis(timeMillis)

@@ -32,13 +32,16 @@ public final class CatalogLineage {
      */
     public static Entry foundingEntry(Bootstrap recovered) {
         Recovery recovery = recovered.getRecovery();
-        return Entry.newBuilder()
+        Entry.Builder founding = Entry.newBuilder()
                 .setTerm(recovery.getNumber() << Integer.SIZE)
                 .setIndex(recovery.getKeptIndex() + 1)
                 .addAllSeats(recovered.getSeatsList())
                 .setRecovery(recovery.getNumber())
                 .setVersionLeap(recovery.getVersionLeap())
-                .setClockVersion(recovery.getClockVersion())
-                .build();
+                .setClockVersion(recovery.getClockVersion());
+        if (recovery.hasFoundersJoin()) {
+            founding.setProposal(recovery.getFoundersJoin());
+        }
+        return founding.build();
     }
 }

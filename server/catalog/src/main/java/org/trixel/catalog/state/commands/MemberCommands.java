@@ -39,6 +39,13 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
         if (federation.members().contains(newcomer)) {
             return 0;
         }
+        checkMayJoin(federation, newcomer);
+        return save(
+                federation.with(newcomer, new MemberSettings(join.getMember().getWeight(), false)));
+    }
+
+    /** For a node that is no member. Refuses with {@code BAD_ARGUMENT}. */
+    public static void checkMayJoin(Federation federation, Member newcomer) {
         if (federation.members().size() + federation.formerMembers().size() >= MAX_NODES_EVER) {
             throw refusal("The federation has had %d nodes, which is the limit.", MAX_NODES_EVER);
         }
@@ -55,8 +62,6 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
                         newcomer, other);
             }
         }
-        return save(
-                federation.with(newcomer, new MemberSettings(join.getMember().getWeight(), false)));
     }
 
     long updateMembers(Command.UpdateMembers updateMembers) {
