@@ -77,6 +77,21 @@ class UpgradeTest {
         }
     }
 
+    @Test
+    void aMemberThatWasRemovedAfterABackupDoesNotHoldTheFormatBack(@TempDir Path root) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            foundInOldestFormat(nodes);
+            RatisCatalog catalog = nodes.catalog("a1");
+            nodes.ingest("a1", 0);
+            nodes.stop("c1");
+            assertThatThrownBy(() -> catalog.finalizeUpgrade(TIMEOUT)).hasMessageContainingAll("are down", "c1");
+
+            nodes.node("a1").revocations.addAll(TestFederation.revocationOf("c1"));
+
+            assertThat(catalog.finalizeUpgrade(TIMEOUT).getFormat()).isEqualTo(StateFormat.NEWEST);
+        }
+    }
+
     private static void foundInOldestFormat(TestFederation nodes) throws Exception {
         Bootstrap.Builder bootstrap = Bootstrap.newBuilder()
                 .setId(UUID.randomUUID().toString())

@@ -30,8 +30,8 @@ record FoundersJoin(CatalogNodeContext node, CatalogPeerClient peers) {
         try {
             MemberCommands.checkMayJoin(node.federation(), node.self());
         } catch (TrixelException e) {
-            throw RecoveryCoordinator.unfinished(
-                            "node %s cannot join it, so another node must do it (%s)".formatted(node.self(), e.getMessage()))
+            throw RecoveryCoordinator.unfinished("node %s cannot join it, so another node must do it (%s)"
+                            .formatted(node.self(), e.getMessage()))
                     .causedBy(e);
         }
         Command.Builder join = Command.newBuilder();

@@ -178,8 +178,7 @@ public final class RecoveryCoordinator {
                 .setId(UUID.randomUUID().toString())
                 .clearSeats()
                 .addAllSeats(seats.stream().map(VoterSeat::id).toList())
-                .setRecovery(recovery
-                        .setOrigin(survey.getOrigin())
+                .setRecovery(recovery.setOrigin(survey.getOrigin())
                         .setNumber(number)
                         .setTimeMillis(timeMillis)
                         .setVersionLeap(VersionGaps.leapOf(number, timeMillis))

@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -36,14 +38,24 @@ public record UpgradeCoordinator(CatalogNodeContext node, CatalogPeerClient peer
                 status,
                 member -> member.getUp() && member.getNewestFormat() < newest,
                 "Upgrade these nodes first, which run an older release");
+        Map<String, Registration> removed = lastStartsOfRevoked();
         refuseIfAny(
                 status,
-                member -> !member.getUp(),
+                member -> !member.getUp() && !removed.containsKey(member.getName()),
                 "Start or remove these nodes first, which are down and may have an older release");
         Command.Finalize.Builder command = Command.Finalize.newBuilder().setFormat(newest);
         answers.values().forEach(answer -> command.addReady(answer.getStart()));
+        command.addAllReady(removed.values());
         long format = writer.write(Command.newBuilder().setFinalize(command).build(), timeout);
         return status.toBuilder().setFormat((int) format).build();
+    }
+
+    /** A backup's catalog has the members that were removed since. They never run again, in any release. */
+    private Map<String, Registration> lastStartsOfRevoked() {
+        return node.federation().members().stream()
+                .filter(node::isRemoved)
+                .flatMap(member -> node.replica().lastStartOf(member.name()).stream())
+                .collect(Collectors.toMap(Registration::getNode, start -> start));
     }
 
     private Map<Member, Description> askMembers() {

@@ -361,7 +361,11 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     public boolean isRegistered(Registration start) {
-        return DiskTable.of(store, start.getNode()).equals(Optional.of(start));
+        return lastStartOf(start.getNode()).equals(Optional.of(start));
+    }
+
+    public Optional<Registration> lastStartOf(String node) {
+        return DiskTable.of(store, node);
     }
 
     public boolean isRolledBack(Registration start) {
