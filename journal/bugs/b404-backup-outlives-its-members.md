@@ -10,5 +10,6 @@ Found by the test of [B221](b221-recovery-sweeps-last-copies.md).
 A new field of the entry could have admitted them all at once, but not in a backup of format 7. An ordinary join is valid in every format. An earlier release would derive the entry without it, so all nodes that answer must run this one.
 
 With a backup of format 7, jobs then failed: moved pieces are listed only in format 8, and `upgrade finalize` was refused since the removed members were down. It now passes over members whose certificates are revoked.
+They still failed after that. A batch that a node had cached read its hinted copies again only when the tile map changed, so it missed those that were listed later. It now does so after a stand-in too.
 
-**Test.** `test_a_backup_outlives_every_member_that_it_names`, and `UpgradeTest.aMemberThatWasRemovedAfterABackup...`.
+**Test.** `test_a_backup_outlives_every_member_that_it_names`, `UpgradeTest.aMemberThatWasRemovedAfterABackup...` and `IngestRegistryTest.aBatchThatIsLoadedAlreadyLearnsOfAStandIn`.

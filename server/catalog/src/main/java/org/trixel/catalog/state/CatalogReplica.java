@@ -195,6 +195,7 @@ public final class CatalogReplica implements AutoCloseable {
                     UPDATE_MEMBERS,
                     LEAVE,
                     ADOPT_SEAT_PLAN -> view.publishAfterEntry(outcome.changedDataset());
+            case STAND_IN -> view.publishStandIn(outcome.head(), outcome.map());
             default -> view.publish(outcome.head(), outcome.map());
         }
         releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));

@@ -24,6 +24,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
 
@@ -115,6 +116,18 @@ class IngestRegistryTest {
                         .next()
                         .handoffNodes(TILE))
                 .isEmpty();
+    }
+
+    @Test
+    void aBatchThatIsLoadedAlreadyLearnsOfAStandIn() {
+        log.commit(manifest);
+        StoredBatch batch =
+                log.view.ingestsAfter(0, 1).getFirst().batches().iterator().next();
+        assertThat(batch.handoffNodes(TILE)).isEmpty();
+
+        ingestRegistry.standIn(handoffNode, batch.serial(), 0, TileSetWire.encode(List.of(TILE)), SOON);
+
+        assertThat(batch.handoffNodes(TILE)).containsExactly(handoffNode);
     }
 
     @Test

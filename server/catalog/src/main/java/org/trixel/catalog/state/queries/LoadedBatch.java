@@ -37,8 +37,8 @@ public final class LoadedBatch implements StoredBatch {
 
     private record HandoffNode(Member member, TileRuns tiles) {}
 
-    /** The batch's hinted copies as of one tile map. Only a change to the map adds to them. */
-    private record HintedCopies(long mapIndex, List<HandoffNode> handoffNodes) {}
+    /** The batch's hinted copies as of one index of the log. Only a change to the map, or a stand-in, adds to them. */
+    private record HintedCopies(long index, List<HandoffNode> handoffNodes) {}
 
     /** For each unit, the version that hid it, or 0. It is complete up to one version, and may know of later ones. */
     private record Hidings(long completeThrough, long[] hiddenAt) {}
@@ -263,9 +263,10 @@ public final class LoadedBatch implements StoredBatch {
     @Override
     public List<Member> handoffNodes(Tile tile) {
         TileMap map = view.tileMap();
-        if (hintedCopies.mapIndex() < map.index()) {
+        long addedAt = Math.max(map.index(), view.lastStandIn());
+        if (hintedCopies.index() < addedAt) {
             hintedCopies = hintedCopiesOf(
-                    view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance()), map.index());
+                    view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance()), addedAt);
         }
         return hintedCopies.handoffNodes().stream()
                 .filter(handoffNode -> handoffNode.tiles().contains(tile)
@@ -274,9 +275,9 @@ public final class LoadedBatch implements StoredBatch {
                 .toList();
     }
 
-    private HintedCopies hintedCopiesOf(BatchRecord record, long mapIndex) {
+    private HintedCopies hintedCopiesOf(BatchRecord record, long index) {
         return new HintedCopies(
-                mapIndex,
+                index,
                 record.getHandoffNodesList().stream()
                         .map(handoffNode -> new HandoffNode(
                                 view.member(handoffNode.getNode()), new TileRuns(handoffNode.getTiles())))

@@ -92,6 +92,7 @@ public final class StateView implements CatalogView {
     private volatile Published published;
     private volatile UserTable users;
     private volatile long datasetBytes;
+    private volatile long lastStandIn;
     private volatile IntSupplier foundingFormat = () -> StateFormat.NEWEST;
     private volatile @Nullable EntryBudget applying;
 
@@ -136,10 +137,21 @@ public final class StateView implements CatalogView {
         published = new Published(head, published.datasets(), published.dropped(), memberRegistry(), map);
     }
 
+    public void publishStandIn(Head head, TileMap map) {
+        lastStandIn = head.getIndex();
+        publish(head, map);
+    }
+
+    /** No later entry has listed a stand-in since this view was made. */
+    long lastStandIn() {
+        return lastStandIn;
+    }
+
     public void publishFromStore() {
         users = new UserTable(store);
         publishFromStore(
                 DatasetTable.load(store, published.datasets()), DroppedDatasets.load(store, _ -> Optional.empty()));
+        lastStandIn = head().getIndex();
     }
 
     /** Decodes no dataset but the one that the entry changed, since all of them may take a hundred megabytes. */
