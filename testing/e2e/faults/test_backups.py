@@ -148,6 +148,28 @@ def test_a_backup_outlives_compaction_and_every_holder_of_a_tile(start_federatio
     mirror.check(FEED_JOB | {"group": {"degrees": 60}})
 
 
+def test_a_backup_outlives_every_member_that_it_names(start_federation):
+    mirror = start_federation(1, 1)
+    cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"
+    kept = feed(mirror, 0)
+    cluster.json("backup", "-o", backup)
+    first = cluster.names()
+    later = cluster.add(cluster.sites()[0], count=1)
+    trixel("cluster", "remove-node", *first, dir=cluster.folder).succeeded()
+
+    wipe_catalogs(cluster, *later)
+    recovered = cluster.json("recover", "--folder", cluster.folder, "--from", backup)
+    assert (recovered["version"], recovered["used_backup"], recovered["gone"]) == (kept, True, [])
+    assert recovered["voters"] == later
+    mirror.check(FEED_JOB)
+
+    cluster.call("member", "drain", *first).succeeded()
+    cluster.call("member", "remove", *first, folder=cluster.folder).succeeded()
+    cluster.await_full_replication()
+    assert feed(mirror, 1) == recovered["next_version"]
+    mirror.check(FEED_JOB)
+
+
 def test_a_stale_survivors_catalog_has_every_cell_of_the_backup(start_federation):
     mirror = start_federation(1, 5, no_compaction=True, replace_after="5s")
     cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"

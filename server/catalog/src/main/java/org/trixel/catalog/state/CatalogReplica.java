@@ -195,6 +195,7 @@ public final class CatalogReplica implements AutoCloseable {
                     UPDATE_MEMBERS,
                     LEAVE,
                     ADOPT_SEAT_PLAN -> view.publishAfterEntry(outcome.changedDataset());
+            case STAND_IN -> view.publishStandIn(outcome.head(), outcome.map());
             default -> view.publish(outcome.head(), outcome.map());
         }
         releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));
@@ -361,7 +362,11 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     public boolean isRegistered(Registration start) {
-        return DiskTable.of(store, start.getNode()).equals(Optional.of(start));
+        return lastStartOf(start.getNode()).equals(Optional.of(start));
+    }
+
+    public Optional<Registration> lastStartOf(String node) {
+        return DiskTable.of(store, node);
     }
 
     public boolean isRolledBack(Registration start) {
