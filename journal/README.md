@@ -357,6 +357,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [B40: the byte counters left out cancelled calls](bugs/b40-counters-missed-cancelled-calls.md)
 - [B402: an ingest that failed over counted `out_of_range` twice](bugs/b402-out-of-range-twice.md)
 - [B403: a node whose index could not be loaded stopped splits](bugs/b403-failed-index-stops-splits.md)
+- [B404: a backup whose members were all replaced could not be recovered](bugs/b404-backup-outlives-its-members.md)
 - [B41: long tracks made a dataset unreadable](bugs/b41-long-tracks-unreadable.md)
 - [B410: a mask with levels was read at its first only](bugs/b410-mask-with-levels.md)
 - [B411: options for data in memory were passed over](bugs/b411-options-in-memory.md)
@@ -379,6 +380,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [B434: a refresh stored overlapping periods](bugs/b434-periods-out-of-step.md)
 - [B435: a rotted manifest made a backup of an older catalog](bugs/b435-rotted-manifest-backed-up.md)
 - [B44: after a recovery, a site and two nodes could be a quorum](bugs/b44-too-few-seats-after-a-recovery.md)
+- [B447: Python's save was refused after it had taken effect](bugs/b447-saved-yet-refused.md)
 - [B45: a recovery went ahead without a voter that it did not know of](bugs/b45-recovery-overlooks-a-voter.md)
 - [B46: a Zarr store that was moved during its ingest was stored as missing](bugs/b46-zarr-store-moved.md)
 - [B47: a constant GRIB2 field was read a hundred times too small](bugs/b47-constant-grib-field.md)
