@@ -4,6 +4,7 @@ A new command or option gets a row in COMMANDS, and a new format a folder in `re
 """
 
 import json
+import os
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from harness.cluster import Cluster
 from harness.files import write_swath
 from harness.samples import grid, save
 from upgrades.test_earlier_releases import own_marks, unpack  # noqa: F401
-from upgrades.test_rolling_upgrade import EARLIER, earlier, start_earlier
+from upgrades.test_rolling_upgrade import earlier, start_earlier  # noqa: F401
 
 FORMATS = {"517434b7": 6, "7c17572e": 7}
 NEVER = 1000
@@ -56,15 +57,16 @@ def write_inputs(folder):
 
 @pytest.mark.parametrize("first_node", ["upgraded", "earlier"])
 @pytest.mark.parametrize("release", FORMATS)
-def test_each_command_works_or_changes_nothing(tmp_path, release, first_node):
-    if first_node == "earlier" and not (EARLIER and newest_format_of_earlier() == FORMATS[release]):
+def test_each_command_works_or_changes_nothing(tmp_path, release, first_node, request):
+    named = os.environ.get("TRIXEL_EARLIER_RELEASE") and request.getfixturevalue("earlier")
+    if first_node == "earlier" and not (named and newest_format_of(named) == FORMATS[release]):
         pytest.skip("TRIXEL_EARLIER_RELEASE does not name that release")
     write_inputs(old := unpack(release, tmp_path / "old"))
     with Cluster(old / "cluster", sites=1, nodes_per_site=4, heap="384m") as cluster:
         first, *_, last = cluster.names()
         if first_node == "earlier":
             cluster.stop(first)
-            start_earlier(cluster, first)
+            start_earlier(named, cluster, first)
         job = cluster.json("submit", old / "rain.json", node=last)["job"]
 
         def state():
@@ -82,6 +84,6 @@ def test_each_command_works_or_changes_nothing(tmp_path, release, first_node):
                 assert state() == before, command
 
 
-def newest_format_of_earlier():
+def newest_format_of(release):
     """The first release had no `--version`."""
-    return json.loads(earlier("--version", "--json").stdout or "{}").get("newest_format", 6)
+    return json.loads(release("--version", "--json").stdout or "{}").get("newest_format", 6)
