@@ -14,6 +14,7 @@ from pyhdf.SD import SD, SDC
 from harness.cells import expect_cells, load
 from harness.cluster import trixel
 from harness.notebook_data import grid, swath
+from trixel_readers.geotiff import _meaning
 
 pytestmark = [pytest.mark.usefixtures("one_jvm"), pytest.mark.filterwarnings("ignore:Consolidated metadata")]
 
@@ -53,6 +54,8 @@ SAYINGS = {
     "label": lambda word: days().assign(label=word),
     "edition": lambda word: grid(1, ["x"], [0, 1], [0, 1]).assign_attrs(edition=word),
     "sensor": lambda word: swath(1).assign_attrs(sensor=word),
+    "scenario": lambda word: days().assign(run=((), 0, {"scenario": word})),
+    "medium": lambda word: days().expand_dims(lev=2, axis=1).assign_coords(lev=("lev", [1, 2], {"medium": word})),
     "namelist": lambda word: days(namelist="&run " * 999 + word),
 }
 
@@ -96,6 +99,87 @@ def test_an_export_keeps_its_dataset_s_constants(mirror, tmp_path):
     assert replaced(mirror, "m2", *files) == 2
     load(mirror, "copy", *files)
     assert "mem is 1" in refusal(mirror, "copy", tmp_path / "1.nc")
+
+
+def test_the_export_of_a_dropped_namesake_is_not_a_dataset_s_own(mirror, tmp_path):
+    def export(member):
+        load(mirror, "tas", saved(days(case=member), tmp_path / f"{member}.nc"))
+        return mirror.cluster.json("export", "tas", "-o", tmp_path / member)["files"]
+
+    first = export("one")
+    mirror.cluster.call("dataset", "drop", "tas", yes=True).succeeded()
+    second = export("two")
+    assert "case was 'two'" in refusal(mirror, "tas", *first)
+    assert replaced(mirror, "tas", *second) == 2
+
+
+def test_zarr_s_nested_attributes_count_in_any_order(mirror, tmp_path):
+    load(mirror, "nested", saved(days(config={"a": 1, "run": {"ssp": 126}}), tmp_path / "a.zarr"))
+    assert replaced(mirror, "nested", saved(days(config={"run": {"ssp": 126}, "a": 1}), tmp_path / "b.zarr"))
+    assert "585" in refusal(mirror, "nested", saved(days(config={"a": 1, "run": {"ssp": 585}}), tmp_path / "c.zarr"))
+
+
+def test_a_mosaic_keeps_what_its_tiles_differ_in(mirror, tmp_path):
+    def tiles(soil):
+        parts = (grid(1, ["x"], [0, 1], [at, at + 1]).assign_attrs(title=f"{soil} at {at}") for at in (0, 2))
+        return [saved(part, tmp_path / f"{soil}{number}.nc") for number, part in enumerate(parts)]
+
+    sand = tiles("sand")
+    mirror.cluster.call("dataset", "create", "soil", like=tmp_path, timeless=True, mosaic=True).succeeded()
+    assert [replaced(mirror, "soil", *files, mosaic=True) for files in (sand, sand[::-1])] == [0, 1]
+    assert "clay at 0" in refusal(mirror, "soil", *tiles("clay"), "--mosaic")
+
+
+def forecast(form, start):
+    """Its steps are the 5th and the 6th of January."""
+    data, role = days(5), {"standard_name": "forecast_reference_time"}
+    starts = pd.date_range(f"2020-01-{start:02}", periods=2)
+    if form != "by_lead":
+        return data.assign_coords(reftime=("time", starts if form == "of_several_runs" else starts[[0, 0]], role))
+    leads = ("time", 24.0 * (np.array([5, 6]) - start), {"standard_name": "forecast_period", "units": "hours"})
+    return data.assign_coords(time=leads).rename(time="step").assign_coords(time=((), starts[0], role))
+
+
+@pytest.mark.parametrize("form", ["by_lead", "of_one_run", "of_several_runs"])
+def test_a_netcdf_forecast_does_not_replace_another_run_s(mirror, tmp_path, form):
+    load(mirror, form, saved(forecast(form, 1), tmp_path / "a.nc"))
+    part = forecast(form, 1).isel({"step" if form == "by_lead" else "time": [0, 1] if "several" in form else [1]})
+    assert replaced(mirror, form, saved(part, tmp_path / "b.nc"))
+    assert "time was '" in refusal(mirror, form, saved(forecast(form, 2), tmp_path / "c.nc"))
+
+
+def test_an_analysis_is_of_no_run(mirror, tmp_path):
+    load(mirror, "analysis", saved(data := forecast("of_several_runs", 5), tmp_path / "a.nc"))
+    assert replaced(mirror, "analysis", saved(data.isel(time=[1]), tmp_path / "b.nc")) == 1
+
+
+ORIGINS = {
+    "centre": (7, 78),
+    "generatingProcessIdentifier": (96, 107),
+    "marsClass": ("ea", "ei"),
+    "experimentVersionNumber": ("0001", "hxyz"),
+}
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+@pytest.mark.parametrize("key", ORIGINS)
+def test_grib_of_another_origin_does_not_replace(mirror, tmp_path, edition, key):
+    def file(value):
+        message = eccodes.codes_grib_new_from_samples(f"regular_ll_pl_grib{edition}")
+        if edition == 1:
+            # WMO's number for temperature, which is the same at every centre.
+            eccodes.codes_set_key_vals(message, {"table2Version": 2, "indicatorOfParameter": 11})
+        if isinstance(value, str):
+            eccodes.codes_set(message, "setLocalDefinition", 1)
+            eccodes.codes_set(message, "localDefinitionNumber", 1)
+        eccodes.codes_set(message, key, value)
+        (path := tmp_path / f"{value}.grib").write_bytes(eccodes.codes_get_message(message))
+        eccodes.codes_release(message)
+        return path
+
+    own, other = map(file, ORIGINS[key])
+    load(mirror, name := f"{key}{edition}", own)
+    assert f"={14 if key == 'marsClass' else other.stem}" in refusal(mirror, name, other).partition("is now")[2]
 
 
 def test_the_option_replaces_another_experiment_too(mirror, tmp_path):
@@ -175,6 +259,16 @@ def test_a_tiff_of_another_quantity_joins_no_series(mirror, tmp_path, name):
     own, other, word = TIFFS[name]
     load(mirror, name, tiff("20200101", **own), tiff("20200102", **own), time_in_name="%Y%m%d")
     assert word in refusal(mirror, name, tiff("20200103", **other))
+
+
+@pytest.mark.parametrize(
+    "date",
+    ["%d %B %Y", "%Y_doy%j", "%d%b%Y", "%d-%b-%y", "%b %d %Y", "%B %dth, %Y", "%Y-%b-%d", "DOY %j", "%Y day %j"],
+)
+def test_a_band_s_quantity_loses_only_its_date(date):
+    for quantity in ("rain", "B4", "SPI-3", "PM2.5", "2000 m"):
+        assert _meaning({"long_name": f"{quantity} {pd.Timestamp('2020-01-15'):{date}}"}, {})["quantity"] == quantity
+        assert _meaning({"long_name": f"{quantity} May 2020"}, {})["quantity"] == quantity
 
 
 def test_gdal_s_zarr_keeps_its_source_s_member(mirror, tmp_path):

@@ -26,10 +26,14 @@ _LIST_OF_NUMBERS = re.compile(r"valid|missing|fill|nodata", re.IGNORECASE)
 _NAMES_OF_QUANTITY = ("NETCDF_VARNAME", "GRIB_ELEMENT", "long_name", "standard_name")
 # A band's description often has its date, which changes within a series. A number with a unit is no year.
 _DATE = re.compile(
-    r"(?<!\d)(19|20)\d\d(?! ?(n?m|hPa)\b)([-_/.: T]?\d{2,3}|[-_/.]\d)*Z?(?!\d)"
-    r"|(?<![a-z])(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?"
+    r"(?<!\d)(19|20)\d\d(?! ?(n?m|hPa)\b)"
+    r"([-_/.: T]?\d{2,3}|[-_/.]\d|[-_., ]*((day|week|month|dekad|pentad)[-_ ]?|[dwmq])\d{1,3})*Z?(?!\d)"
+    r"|(?<![a-z])(doy|day.of.year|julian.?day)[-_=: ]*\d{1,3}(?!\d)|(?<!\d)\d\d?(:\d\d){1,2}(?!\d)"
+    r"|((?<![a-z\d.-])[0-3]?\d(st|nd|rd|th)?( of |\. |[-_/. ])?|(?<![a-z\d])[0-3]?\d[-.]|(?<![a-z]))"
+    r"(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?"
     r"|(sept?|nov|dec)(ember)?|oct(ober)?)(?![a-z])"
-    r"( \d\d?,)?|(?<!\d)\d\d?[-/.]\d\d?[-/.](19|20)\d\d",
+    r"([-_/. ]{0,2}\d\d?(st|nd|rd|th)?(,|$|(?=[-_/. ](19|20)\d\d)))?"
+    r"|(?<!\d)\d\d?[-/.]\d\d?[-/.](19|20)\d\d",
     re.IGNORECASE,
 )
 

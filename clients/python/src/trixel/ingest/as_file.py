@@ -1,24 +1,31 @@
 """Writes an `xarray.Dataset` to a temporary file, for the command's reader."""
 
+import re
 import tempfile
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 import netCDF4
 import numpy as np
+import pandas as pd
 import xarray as xr
 from xarray.backends.common import ArrayWriter
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK, NetCDF4DataStore
 from xarray.conventions import decode_cf_variable, encode_cf_variable
 
 from trixel import command
-from trixel.errors import bad_argument
+from trixel.errors import Refused, bad_argument
 from trixel.ingest.description import text_of
 from trixel.ingest.positions import Positions, unfit
 
 _NOT_OF_A_READING = {"halo_km", "halo_time", "force", "timeout", "replace"}
+_RESERVED = re.compile(
+    "_NCProperties|_IsNetcdf4|_SuperblockVersion|_Netcdf4.*|_Format|_Codecs|"
+    "_ARRAY_DIMENSIONS|(?i:_nczarr.*)|CLASS|NAME|(DIMENSION|REFERENCE)_LIST"
+)
+_NOT_IN_A_NAME = re.compile(r"[/\x00-\x1f\x7f]|^[^\w\x80-\U0010ffff]| $|^$")
 _SAMPLE_STEPS = 8
 _SAMPLE_CELLS = 1 << 16
 
@@ -33,8 +40,16 @@ def raise_doubts(positions: Positions, options: Mapping[str, Any]) -> None:
     if command.is_installed():
         side = round(_SAMPLE_CELLS ** (1 / max(1, len(positions.space))))
         corner = {each: slice(side if each in positions.space else _SAMPLE_STEPS) for each in positions.dimensions}
-        with written(positions.data.isel(corner), None) as path:
-            inspect(path, options)
+        sample = positions.data.isel(corner)
+        for attempt in (sample, sample.drop_encoding()):
+            with ExitStack() as files:
+                try:
+                    path = files.enter_context(written(attempt, None))
+                except Refused:
+                    # What no file can hold may still be streamed.
+                    continue
+                inspect(path, options)
+                return
 
 
 @contextmanager
@@ -43,15 +58,23 @@ def written(data: xr.Dataset, granule: str | None) -> Iterator[Path]:
     if Path(name).name != name:
         raise bad_argument(f"The granule {name!r} must be a name that a file could have.")
     data = data.copy()
+    for key, variable in list(data.variables.items()):
+        if variable.dtype == np.float16:
+            data[key] = variable.astype(np.float32)
+        elif variable.dtype.kind == "O" and variable.size and isinstance(variable.values.flat[0], pd.Interval):
+            data[key] = xr.Variable(variable.dims, variable.values.astype(str), variable.attrs)
     data.attrs = _writable(data.attrs)
     for key, variable in data.variables.items():
         variable.attrs = _writable(variable.attrs)
+        if variable.encoding.get("_FillValue") is not None:
+            # xarray has masked both marks, and writes only one.
+            variable.encoding.pop("missing_value", None)
         if variable.dtype.kind == "f" and not _survives_encoding(str(key), variable):
             variable.encoding = {}
     with tempfile.TemporaryDirectory(prefix="trixel-") as folder:
         try:
             _write(data, path := Path(folder, name))
-        except (TypeError, ValueError) as error:
+        except (AttributeError, RuntimeError, TypeError, ValueError) as error:
             raise unfit(f"it cannot be written as a file. {str(error).rstrip('.')}") from error
         yield path
 
@@ -81,7 +104,11 @@ def _writable(attributes: Mapping[Any, Any]) -> dict[str, Any]:
         parts = value if isinstance(value, list | tuple) else [value]
         return all(np.asarray(part).dtype.kind in "iuf" for part in parts) and np.asarray(value, object).ndim < 2
 
-    return {str(key): value if is_numbers(value) else text_of(value) for key, value in attributes.items()}
+    return {
+        _NOT_IN_A_NAME.sub("_", str(key)): value if is_numbers(value) else text_of(value)
+        for key, value in attributes.items()
+        if not _RESERVED.fullmatch(str(key))
+    }
 
 
 def _survives_encoding(name: str, variable: xr.Variable) -> bool:

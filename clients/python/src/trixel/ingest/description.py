@@ -9,21 +9,29 @@ import numpy as np
 import xarray as xr
 from xarray.conventions import encode_cf_variable
 
-from trixel.ingest.positions import Positions
+from trixel.ingest.positions import Positions, _millis
 
 _MAX_LETTERS = 100
 _LETTERS_SHOWN = 80
+_START_OF_RUN = re.compile(r"(forecast_)?(ref(erence)?|init(ial)?)_?time\d*", re.IGNORECASE)
+_NOT_OF_A_COORDINATE = {"units", "calendar", "dtype", "bounds", "NAME", "CLASS"}
 
 
 def facts_of(positions: Positions, names: Iterable[str]) -> dict[str, str]:
     """`names` are the variables that are stored."""
     data = positions.data
     facts = {f":{key}": text_of(value) for key, value in data.attrs.items()}
-    facts |= {f"{name}:{key}": text_of(value) for name in names for key, value in data[name].attrs.items()}
+    stored = [data[name] for name in names]
+    facts |= {f"{array.name}:{key}": text_of(value) for array in stored for key, value in array.attrs.items()}
+    further = {dimension for array in stored for dimension in array.dims} - {*positions.dimensions}
     for name, each in data.variables.items():
         is_single = each.size == 1 and name not in positions.names and not {*each.dims} & {*positions.dimensions}
-        if is_single and "grid_mapping_name" not in each.attrs:
-            facts[str(name)] = _single_value(each)
+        if (is_single or name in further) and "grid_mapping_name" not in each.attrs:
+            facts |= {f"{name}:{key}": text_of(each.attrs[key]) for key in each.attrs.keys() - _NOT_OF_A_COORDINATE}
+            if is_single:
+                facts[str(name)] = _single_value(each)
+        if each.attrs.get("standard_name") == "forecast_reference_time" or _START_OF_RUN.fullmatch(str(name)):
+            facts.setdefault(str(name), _run_of(each, positions))
     return {place: _abbreviated(value) for place, value in facts.items()}
 
 
@@ -43,6 +51,22 @@ def _single_value(variable: xr.Variable) -> str:
         variable = encode_cf_variable(variable.compute())
     units = re.sub("[ T]00:00:00$", "", str(variable.attrs.get("units", "")))
     return f"{text_of(variable.values)} {units}".strip()
+
+
+def _run_of(start: xr.Variable, positions: Positions) -> str:
+    """Runs overlap in time. Data of one is known by its start, and of several by its lead times."""
+    if positions.time is None or positions.schema.HasField("swath"):
+        return ""
+    time = positions.data.variables[positions.time]
+    if start.dims != time.dims or not (start.dtype.kind == "M" or hasattr(start.values.flat[0], "calendar")):
+        return ""
+    starts = _millis(xr.DataArray(start))
+    leads = np.unique(_millis(xr.DataArray(time)) - starts)
+    if not leads.any():
+        return ""
+    if np.unique(starts).size == 1:
+        return f"{text_of(np.unique(starts) / 3.6e6)} hours since 1970-01-01"
+    return f"{text_of(leads / 3.6e6)} hours earlier"
 
 
 def _abbreviated(text: str) -> str:

@@ -10,7 +10,7 @@ from pathlib import Path
 import eccodes
 import numpy as np
 
-from trixel_readers.arrays import EAST, NORTH, Array, ArrayFile, Box, Numbers, Unreadable
+from trixel_readers.arrays import EAST, NORTH, Array, ArrayFile, Box, Numbers, Unreadable, aside
 from trixel_readers.grib import edition1, edition2, grids
 from trixel_readers.grib.keys import Keys
 
@@ -33,7 +33,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
         if digest not in by_digest:
             by_digest[digest] = grids.grid_of(keys, str(len(by_digest) + 1) if by_digest else "")
         grid = by_digest[digest]
-        attributes = (edition1 if keys["edition"] == 1 else edition2).describe(keys)
+        attributes = (edition1 if keys["edition"] == 1 else edition2).describe(keys) | aside({"origin": _origin(keys)})
         values = functools.partial(_values, file, offset, place, grid)
         name = f"field{len(fields)}"
         fields.append(
@@ -41,6 +41,18 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
         )
     positions = [array for grid in by_digest.values() for array in grid.positions or _positions_among(fields, grid)]
     return ArrayFile(" and ".join(f"GRIB{edition}" for edition in sorted(editions)), fields + positions)
+
+
+def _origin(keys: Keys) -> str:
+    """Who made the field and how, in the words of the class GribMessages."""
+    origin = (
+        f"centre={keys['centre']}/{keys.get('subCentre')}"
+        f" process={keys.get('generatingProcessIdentifier')}/{keys.get('backgroundProcess')}"
+        f" status={keys.get('productionStatusOfProcessedData')}"
+    )
+    if version := keys.text("experimentVersionNumber"):
+        origin += f" class={keys.get('marsClass')} stream={keys.get('marsStream')} expver={version}"
+    return origin
 
 
 def _fields(file: io.FileIO) -> Iterator[tuple[Keys, int, int]]:

@@ -18,6 +18,7 @@ import org.trixel.model.dataset.Variable;
  * @param coordinates the arrays of its {@code latitude}, its {@code longitude} and any {@code time}
  * @param accumulationMillis 0 unless its steps are sums over one length of time
  * @param restart when its running totals start again; empty if it has none
+ * @param generation tells its dataset from others that have had the name; 0 in a file of release 0.2
  */
 public record ExportNote(
         String dataset,
@@ -27,7 +28,8 @@ public record ExportNote(
         Map<String, String> coordinates,
         List<Series> variables,
         long accumulationMillis,
-        String restart) {
+        String restart,
+        int generation) {
     public static final String ATTRIBUTE = "trixel_export";
 
     /** The global attribute with the constants of the dataset's reading, if it has any. */

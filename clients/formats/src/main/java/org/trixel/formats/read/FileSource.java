@@ -82,7 +82,9 @@ record FileSource(
                                     cache,
                                     UnaryOperator.identity());
                     description = export.isPresent()
-                            ? FileDescription.ofExport(export.get().note().dataset())
+                            ? FileDescription.ofExport(
+                                    export.get().note().dataset(),
+                                    export.get().note().generation())
                             : cells.description();
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());

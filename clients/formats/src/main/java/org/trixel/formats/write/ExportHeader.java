@@ -92,7 +92,8 @@ final class ExportHeader {
                 Streams.zip(schema.variables().stream(), variableNames.stream(), ExportNote.Series::of)
                         .toList(),
                 schema.accumulation().map(Accumulation::millis).orElse(0L),
-                dataset.readerOptions().getOrDefault(Restart.KEY, ""));
+                dataset.readerOptions().getOrDefault(Restart.KEY, ""),
+                dataset.generation());
         Map<String, Object> attributes = new LinkedHashMap<>();
         attributes.put(ExportNote.ATTRIBUTE, note.toJson());
         attributes.compute(

@@ -25,7 +25,7 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
     private static final String EXCESS = " further attributes";
 
     /** A gap here costs a {@code --replace}, and an item too many may cost data. */
-    private static final Pattern HARMLESS = Pattern.compile("(?s)(crs|spatial_ref)|.*:(?i:"
+    private static final Pattern HARMLESS = Pattern.compile("(?s)(crs|spatial_ref)(:.*)?|.*:(?i:"
             + String.join(
                     "|",
                     // When, where and by which tool the file was written.
@@ -65,8 +65,8 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
     }
 
     /** That of a file that {@code export} wrote, whose steps may come from many files. */
-    public static FileDescription ofExport(String dataset) {
-        return of(Map.of("exported dataset", dataset));
+    public static FileDescription ofExport(String dataset, int generation) {
+        return of(Map.of("exported dataset", dataset, "exported generation", String.valueOf(generation)));
     }
 
     /** The places where the two differ, or only one says anything. */

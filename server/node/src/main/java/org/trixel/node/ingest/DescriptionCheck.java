@@ -33,7 +33,8 @@ record DescriptionCheck(IngestRegistry registry, Dataset dataset) {
             FileDescription given = DescriptionWire.decode(
                     manifest.getDescriptions(index),
                     key -> Iterables.find(manifest.getDescriptionsList(), each -> each.getKey() == key));
-            if (!given.equals(stored) && !given.equals(FileDescription.ofExport(dataset.name()))) {
+            if (!given.equals(stored)
+                    && !given.equals(FileDescription.ofExport(dataset.name(), dataset.generation()))) {
                 return Optional.of(refusal(nameOf(manifest, unit), stored, given));
             }
             fitting[index] = storedKey;

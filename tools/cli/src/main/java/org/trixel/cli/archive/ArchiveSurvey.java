@@ -219,7 +219,7 @@ final class ArchiveSurvey {
                     + " name. To discard the earlier one, add --replace");
         }
         return Optional.ofNullable(descriptions.get(later.path()))
-                .filter(said -> !said.equals(FileDescription.ofExport(dataset.name())))
+                .filter(said -> !said.equals(FileDescription.ofExport(dataset.name(), dataset.generation())))
                 .flatMap(said ->
                         Optional.ofNullable(descriptions.get(earlier.path())).map(said::differencesFrom))
                 .filter(places -> !places.isEmpty())

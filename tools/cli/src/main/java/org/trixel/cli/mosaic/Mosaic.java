@@ -2,6 +2,8 @@ package org.trixel.cli.mosaic;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.TreeMultimap;
 import java.io.IOException;
 import java.nio.DoubleBuffer;
 import java.nio.file.Path;
@@ -63,7 +65,7 @@ public final class Mosaic implements CellSource {
     private final Map<Strip, SpooledRows> spooled = new HashMap<>();
     private final Map<Strip, Long> outOfRange = new HashMap<>();
 
-    private final Map<String, String> saidByAll = new HashMap<>();
+    private final TreeMultimap<String, String> saidByAny = TreeMultimap.create();
 
     /** Reads each file's header, and refuses any that does not suit the dataset. */
     public Mosaic(Dataset dataset, List<Path> files, Reading given) {
@@ -76,11 +78,7 @@ public final class Mosaic implements CellSource {
             try (CellSource source = FileReaders.open(file, dataset, given, (_, _) -> {})) {
                 RectilinearGrid own = gridOf(source.schema(), file);
                 new SchemaCheck(new Dataset(dataset.name(), on(own, schema()), dataset.halo(), Map.of()), source).run();
-                Map<String, String> said = source.description().orElseThrow().facts();
-                if (parts.isEmpty()) {
-                    saidByAll.putAll(said);
-                }
-                saidByAll.entrySet().retainAll(said.entrySet());
+                source.description().orElseThrow().facts().forEach(saidByAny::put);
                 parts.add(new Part(
                         file,
                         edition,
@@ -244,7 +242,8 @@ public final class Mosaic implements CellSource {
 
     @Override
     public Optional<FileDescription> description() {
-        return Optional.of(FileDescription.of(saidByAll));
+        return Optional.of(
+                FileDescription.of(Maps.transformValues(saidByAny.asMap(), values -> String.join(" | ", values))));
     }
 
     @Override

@@ -2,9 +2,13 @@ package org.trixel.formats.read.cf;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
@@ -12,33 +16,91 @@ import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.FileDescription;
 
 /**
- * Gathers a file's {@link FileDescription}: the attributes of the file, its groups and the variables that are stored, and its
- * single values. It judges none of them, and leaves out only those that the reading takes for a packing.
+ * Gathers a file's {@link FileDescription}: the attributes of the file, its groups, the variables that are stored and their further
+ * axes, its single values with their attributes, and its forecast's run.
+ * It judges none of them, and leaves out only those that the reading takes for a packing.
  */
 record FileDescriber(
         ArrayFile file, ArrayDirectory directory, CoordinateFrame frame, PackingChoice packing, ChunkCache cache) {
+    private static final Pattern START_OF_RUN = Pattern.compile("(?i)(forecast_)?(ref(erence)?|init(ial)?)_?time\\d*");
+
     FileDescription describe(List<FileArray> variables) throws IOException {
         Map<String, String> said = new HashMap<>();
         file.groupAttributes().get().forEach((group, attributes) -> add(group.substring(1), attributes, said));
         for (FileArray variable : variables) {
             add(variable.name(), variable.attributes(), said);
+            frame.furtherDimensionsOf(variable).stream()
+                    .flatMap(dimension -> directory.axisOf(variable, dimension).stream())
+                    .forEach(axis -> addCoordinate(axis, said));
         }
         for (FileArray array : directory.all()) {
             if (ScalarCoordinates.isSingleValue(array, frame)
                     && !array.attributes().has("grid_mapping_name")
                     && !packing.names().contains(array.name())
                     && frame.time().stream().noneMatch(time -> time.arrays().contains(array))) {
+                addCoordinate(array, said);
                 // A forecast's start is often 0, in units of time since itself.
                 said.put(
                         array.path(),
                         (valueOf(array) + " " + array.attributes().text("units").replaceFirst("[ T]00:00:00$", ""))
                                 .trim());
+            } else if (isStartOfRun(array)) {
+                said.put(array.path(), runOf(array, frame.time().orElseThrow()));
             }
         }
         return FileDescription.of(said);
+    }
+
+    private boolean isStartOfRun(FileArray array) {
+        return frame.time().isPresent()
+                && !frame.isSwath()
+                && frame.timeDimensions().containsAll(array.dimensions())
+                && (CoordinateRole.standardName(array).equals("forecast_reference_time")
+                        || START_OF_RUN.matcher(array.name()).matches())
+                && TimeUnits.resembles(array.attributes().text("units"));
+    }
+
+    /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times. */
+    private String runOf(FileArray start, TimeCoordinates time) throws IOException {
+        try {
+            var units = TimeUnits.parse(
+                    start.attributes().text("units"), start.attributes().text("calendar"));
+            long[] starts = timesOf(new TimeCoordinates.Elapsed(start, units));
+            long[] steps = timesOf(time);
+            var leads = new TreeSet<Long>();
+            for (int step = 0; step < steps.length; step++) {
+                leads.add(steps[step] - starts[step]);
+            }
+            if (leads.stream().allMatch(lead -> lead == 0)) {
+                return "";
+            }
+            return Arrays.stream(starts).distinct().count() == 1
+                    ? hoursOf(starts[0]) + " hours since 1970-01-01"
+                    : leads.stream().map(FileDescriber::hoursOf).collect(Collectors.joining(" ", "", " hours earlier"));
+        } catch (UnreadableFile _) {
+            return "unreadable";
+        }
+    }
+
+    private long[] timesOf(TimeCoordinates time) throws IOException {
+        var columns = new ArrayList<LayerValues>();
+        for (FileArray array : time.arrays()) {
+            columns.add(PlaneReader.readAll(array, ArrayPlane.oneColumn(frame.timeDimensions()), cache));
+        }
+        return time.times(columns);
+    }
+
+    private static String hoursOf(long millis) {
+        return textOf(millis / 3.6e6);
+    }
+
+    /** Its units are compared with its values, and the others that are left out depend on what wrote the file. */
+    private void addCoordinate(FileArray array, Map<String, String> said) {
+        add(array.path(), array.attributes().without("units", "calendar", "dtype", "bounds", "NAME", "CLASS"), said);
     }
 
     private void add(String owner, ArrayAttributes given, Map<String, String> said) {

@@ -29,6 +29,7 @@ final class EccodesFields implements Closeable {
             "long_name",
             "missing_value",
             "GRIB_stepType",
+            GribField.ORIGIN,
             ArrayAttributes.MISREAD,
             ArrayAttributes.FORMER_NAME,
             ArrayAttributes.FORMER_UNITS,

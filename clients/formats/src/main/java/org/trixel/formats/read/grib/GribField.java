@@ -20,6 +20,9 @@ record GribField(GribParameter parameter, GribProduct product, ArrayAttributes a
     /** Marks a field whose qualifier, such as ECMWF's {@code fcmean}, names its statistic already. */
     static final String QUALIFIER_IS_STATISTIC = "/qualified";
 
+    /** Who made a field and how, in the same words whichever library read it. */
+    static final String ORIGIN = ArrayAttributes.ASIDE + "origin";
+
     private static final int ACCUMULATION = 1;
     private static final int EVENT_PROBABILITY = 8;
 

@@ -177,13 +177,13 @@ public final class GribFile {
         if (fields.stream().anyMatch(field -> field.secondLevel().isPresent())) {
             attributes = attributes.with("second_levels", secondLevelsOf(fields));
         }
-        attributes = attributes.with(
-                ArrayAttributes.ASIDE + "typeOfGeneratingProcess",
-                fields.stream()
-                        .map(field -> String.valueOf(field.product().process()))
-                        .distinct()
-                        .sorted()
-                        .collect(Collectors.joining(" ")));
+        attributes = attributes
+                .with(
+                        ArrayAttributes.ASIDE + "typeOfGeneratingProcess",
+                        allOf(fields, field -> String.valueOf(field.product().process())))
+                .with(
+                        GribField.ORIGIN,
+                        allOf(fields, field -> field.attributes().text(GribField.ORIGIN)));
         var scalars = new ArrayList<String>();
         first.parameter().definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
         first.otherSurface().ifPresent(kind -> scalars.add(coordinates.scalar("second_surface", kind)));
@@ -192,6 +192,10 @@ public final class GribFile {
             scalars.add(coordinates.scalar("realization", first.member().get()));
         }
         return withRun(attributes, fields).with("coordinates", String.join(" ", scalars));
+    }
+
+    private static String allOf(List<GribField> fields, Function<GribField, String> textOf) {
+        return fields.stream().map(textOf).distinct().sorted().collect(Collectors.joining("; "));
     }
 
     /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times. */

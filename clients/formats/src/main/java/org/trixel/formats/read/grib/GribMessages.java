@@ -43,6 +43,8 @@ final class GribMessages {
 
     private static final Pattern BINARY = Pattern.compile("[\\x04-\\x08\\x0e-\\x1d\\xff]");
 
+    private static final int ECMWF = 98;
+    private static final int MARS_LABELS_END = 17;
     private static final int EARLIER_BITMAP = 254;
     private static final int CALENDAR_OFFSET = 23;
     private static final Set<Integer> MODEL_CALENDARS = Set.of(1, 2);
@@ -133,20 +135,33 @@ final class GribMessages {
             } else if (bitmap.getBitMapIndicator() == EARLIER_BITMAP) {
                 bitmap = Objects.requireNonNull(lastBitmap, "a field refers to a bitmap that is not there");
             }
+            int local = order.lastIndexOf('2', product);
+            String labels = local >= 0 && identification.getCenter_id() == ECMWF ? marsLabels(offsets.get(local)) : "";
             var values = new GribPackedValues(grid.getNumberPoints(), packing, bitmap, data);
             add(
                     new ProductSection(discipline, identification, definition),
                     new GribGrid(ByteBuffer.wrap(grid.getRawBytes())),
-                    values);
+                    values,
+                    labels);
         }
     }
 
-    private void add(ProductSection section, GribGrid grid, GribPackedValues packed) throws IOException {
+    /** ECMWF's local section begins with its own number, and the class, type, stream and version of the experiment. */
+    private String marsLabels(long local) throws IOException {
+        if (ByteBuffer.wrap(bytes.read(local, 4)).getInt() < MARS_LABELS_END) {
+            return "";
+        }
+        var section = ByteBuffer.wrap(bytes.read(local, MARS_LABELS_END));
+        return " class=%s stream=%s expver=%s"
+                .formatted(section.getShort(7) & 0xffff, section.getShort(11) & 0xffff, text(local + 13, 4));
+    }
+
+    private void add(ProductSection section, GribGrid grid, GribPackedValues packed, String labels) throws IOException {
         int index = fields.size();
         var field = new GribField(
                 section.parameter(),
                 section.product(),
-                new ArrayAttributes(Map.of()),
+                new ArrayAttributes(Map.of(GribField.ORIGIN, List.of(section.origin() + labels))),
                 grid,
                 () -> unpack(index, packed));
         fields.add(field);

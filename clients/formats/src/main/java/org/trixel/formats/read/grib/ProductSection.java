@@ -32,6 +32,19 @@ record ProductSection(
                 .withOwnTableFirst();
     }
 
+    /** The start of its {@link GribField#ORIGIN}. */
+    String origin() {
+        return PLAIN_TEMPLATES.contains(definition.getPDSTemplateNumber())
+                ? "centre=%s/%s process=%s/%s status=%s"
+                        .formatted(
+                                identification.getCenter_id(),
+                                identification.getSubcenter_id(),
+                                raw().get(13) & 0xff,
+                                raw().get(12) & 0xff,
+                                identification.getProductionStatus())
+                : "";
+    }
+
     GribProduct product() throws IOException {
         int template = definition.getPDSTemplateNumber();
         if (!PLAIN_TEMPLATES.contains(template)) {

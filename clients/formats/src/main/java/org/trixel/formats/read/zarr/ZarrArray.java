@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -79,6 +80,9 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
             JsonNode value = entry.getValue();
             Stream<JsonNode> parts = value.isArray() ? value.valueStream() : Stream.of(value);
             boolean isNested = value.isObject() || value.valueStream().anyMatch(JsonNode::isContainerNode);
+            if (isNested) {
+                values.put(ArrayAttributes.ASIDE + "json:" + entry.getKey(), List.of(inOrderOfKeys(value)));
+            }
             values.put(
                     entry.getKey(),
                     isNested
@@ -94,6 +98,18 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
             values.put(ArrayAttributes.EPSG, List.of(Integer.valueOf(epsg.group(1))));
         }
         return new ArrayAttributes(values);
+    }
+
+    private static String inOrderOfKeys(JsonNode value) {
+        if (value.isObject()) {
+            return value.propertyStream()
+                    .map(each -> each.getKey() + ": " + inOrderOfKeys(each.getValue()))
+                    .sorted()
+                    .collect(Collectors.joining(", ", "{", "}"));
+        }
+        return value.isArray()
+                ? value.valueStream().map(each -> inOrderOfKeys(each)).collect(Collectors.joining(", ", "[", "]"))
+                : value.toString();
     }
 
     /** netCDF-C writes the float 150 as JSON's 150, and keeps its type apart. */
