@@ -8,7 +8,18 @@ from typing import Any
 from trixel.errors import bad_job
 from trixel.query import limits, regions
 from trixel.query.area import MICRO
-from trixel.query.expression import Aggregate, Expression, Level, Number, Text, all_levels, call
+from trixel.query.expression import (
+    NULL,
+    Aggregate,
+    Expression,
+    Level,
+    Number,
+    Text,
+    Variable,
+    all_levels,
+    call,
+    rewrite,
+)
 from trixel.query.formulas import Formulas, counted_once, members, plain, shared_masks, unmasked, unused
 from trixel.query.frames import Cells, Degrees, Grid, Reduction, Shape, Source, Stage, Stored, Trixels
 from trixel.query.grouping import as_reduction
@@ -36,6 +47,7 @@ class _Compiler:
         self._datasets: set[str] = set()
         self._names: dict[Stage, str] = {}
         self._variables: dict[Stage, dict[Expression, str]] = {}
+        self._readers: dict[Source, Cells] = {}
         self._outdated: dict[Stage, None] = {}
         self._with: dict[str, Any] = {}
 
@@ -50,7 +62,10 @@ class _Compiler:
             stage, _ = self._outdated.popitem()
             variables = {name: formula for formula, name in self._variables[stage].items()}
             variables = variables or {"cells": Aggregate((Number(1),), "count")}
-            self._with[self._names[stage]] = self._job(stage.reduction, stage.kept, variables)
+            frame = stage.reduction
+            if isinstance(frame, Reduction) and stage in self._readers:
+                frame = limits.in_whole_periods(frame, self._readers[stage], self._coverage)
+            self._with[self._names[stage]] = self._job(frame, stage.kept, variables)
         if hidden := self._datasets & self._with.keys():
             raise bad_job(f"A stage would hide the dataset '{hidden.pop()}'. Write this job for store.query.")
         return ({"with": self._with} if self._with else {}) | job
@@ -84,7 +99,10 @@ class _Compiler:
     ) -> dict[str, Any]:
         if isinstance(frame, WrittenJob):
             return self._rewritten(frame, entries)
+        entries = {name: rewrite(entry, self._within_selection) for name, entry in entries.items()}
         frame, entries = self._parts.assign(frame, entries)
+        if (frame.cells.start, frame.cells.end) != (None, None):
+            self._readers.setdefault(frame.cells.source, frame.cells)
         levels = all_levels(*kept, *entries.values(), *(classes.of for classes in frame.classes))
         pooled = [level for level in levels.values() if level not in kept]
         formulas = Formulas(frame.cells.source, levels.values(), self._source_name, self._variable_name)
@@ -92,12 +110,13 @@ class _Compiler:
         compute = {name: formulas.write(unmasked(counted_once(each, pooled), masks)) for name, each in entries.items()}
         masks += limits.earlier_selections(frame.cells.source, self._coverage)
         where = formulas.write(reduce(partial(call, "and"), masks)) if masks else None
+        read = limits.variables_read(frame.cells, *entries.values(), *(classes.of for classes in frame.classes))
         group = self._group(frame, kept, formulas)
         return _without_empty(
             {
                 "from": self._source_name(frame.cells.source),
                 "join": formulas.joins(),
-                "time": limits.time_of(frame.cells, self._coverage),
+                "time": limits.time_of(frame.cells, self._coverage, read),
                 "region": limits.region_of(frame, self._coverage),
                 "for_each": formulas.for_each,
                 "select": formulas.select(),
@@ -106,6 +125,13 @@ class _Compiler:
                 "compute": compute,
             }
         )
+
+    def _within_selection(self, node: Expression) -> Expression:
+        """A curvilinear partner by `cell` has the driver's positions, and is missing where it was not selected."""
+        if isinstance(node, Variable) and node.join and ("match", "cell") in node.join.options:
+            for condition in limits.earlier_selections(node.join.source, self._coverage):
+                node = call("if", condition, node, NULL)
+        return node
 
     def _group(self, reduction: Reduction, kept: tuple[Level, ...], formulas: Formulas) -> dict[str, Any]:
         by: dict[str, Any] = {}

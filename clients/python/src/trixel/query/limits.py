@@ -1,12 +1,14 @@
 """A job's `time` and `region`: the selection, with the driver's coverage in place of each omitted limit."""
 
+from collections.abc import Collection
+from dataclasses import replace
 from functools import cache
 from typing import Protocol
 
 from trixel import times
 from trixel.errors import bad_job
 from trixel.query.area import HALF_TURN, MICRO, TURN, Area, Box, wrapped
-from trixel.query.expression import Expression, Number, Text, call
+from trixel.query.expression import Expression, Number, Text, Variable, call, walk
 from trixel.query.frames import MAP, Cells, Degrees, Grid, Reduction, Source, Stage, Stored
 from trixel.query.regions import Regions
 from trixel.query.written import WrittenJob
@@ -15,7 +17,7 @@ from trixel.query.written import WrittenJob
 class Coverage(Protocol):
     """What datasets cover at the snapshot of the job that is being compiled."""
 
-    def times(self, dataset: Stored) -> tuple[int, int] | None: ...
+    def times(self, dataset: Stored, read: Collection[str]) -> tuple[int, int] | None: ...
 
     def box(self, dataset: Stored) -> Box | None: ...
 
@@ -23,18 +25,26 @@ class Coverage(Protocol):
         """The shortest `time` of a job that takes in the step with this stamp."""
 
 
-def time_of(cells: Cells, coverage: Coverage) -> list[str] | None:
+def variables_read(cells: Cells, *formulas: Expression) -> list[str]:
+    """Those that decide whether a job takes steps as before their stamps: the driver's, or else its self-joins'."""
+    variables = [node for node in walk(*formulas) if isinstance(node, Variable)]
+    own = [each for each in variables if not each.join]
+    own = own or [each for each in variables if each.join and each.join.source == cells.source]
+    return [each.content for each in own if isinstance(each.content, str)]
+
+
+def time_of(cells: Cells, coverage: Coverage, read: Collection[str]) -> list[str] | None:
     shape = cells.source.shape
     if not shape.has_time or (isinstance(cells.source, Stage) and cells.start is None and cells.end is None):
         return None
-    return [times.iso(time, shape.calendar) for time in range_of(cells, coverage)]
+    return [times.iso(time, shape.calendar) for time in range_of(cells, coverage, read)]
 
 
-def range_of(cells: Cells, coverage: Coverage) -> tuple[int, int]:
+def range_of(cells: Cells, coverage: Coverage, read: Collection[str] = ()) -> tuple[int, int]:
     start, end = cells.start, cells.end
     if start is not None and end is not None:
         return _instant(cells.source, start, coverage) if end == start + 1 else (start, end)
-    first, last = _covered_times(cells.source, coverage)
+    first, last = _covered_times(cells.source, coverage, read)
     # A limit beyond the coverage still gives a job, which scans nothing, and warns of that.
     if start is not None:
         return start, max(last, start + 1)
@@ -56,21 +66,44 @@ def _midnight(time: int) -> int:
     return time - time % times.DAY
 
 
-def _covered_times(source: Source, coverage: Coverage) -> tuple[int, int]:
+def _covered_times(source: Source, coverage: Coverage, read: Collection[str]) -> tuple[int, int]:
     if isinstance(source, Stored):
-        if (covered := coverage.times(source)) is None:
+        if (covered := coverage.times(source, read)) is None:
             raise bad_job(f"Dataset '{source.name}' has no cells at this snapshot. Ingest some, or select a time.")
         return _midnight(covered[0]), covered[1]
     if isinstance(source.reduction, WrittenJob):
         raise bad_job("Give both ends of a slice of the times of store.query.")
     start, end = range_of(source.reduction.cells, coverage)
     # A stage's first step is the start of its first period.
-    calendar = source.shape.calendar
-    date = times.date_of(start, calendar)
-    months = {"year": 1, "season": date.month // 3 * 3, "month": date.month}
-    if (period := source.reduction.time) in months:
-        return times.month_start(date.year, months[period], calendar), end
-    return start - start % {"day": times.DAY, "hour": times.HOUR}.get(period or "", 1), end
+    return _period_around(start, source.reduction)[0], end
+
+
+def _period_around(time: int, reduction: Reduction) -> tuple[int, int]:
+    """Only the time itself, unless the periods are the calendar's."""
+    calendar = reduction.shape.calendar
+    date = times.date_of(time, calendar)
+    months = {"year": (1, 12), "season": (date.month // 3 * 3, 3), "month": (date.month, 1)}
+    if (period := reduction.time) in months:
+        first, count = months[period]
+        return times.month_start(date.year, first, calendar), times.month_start(date.year, first + count, calendar)
+    length = {"day": times.DAY, "hour": times.HOUR}.get(period or "", 1)
+    return time - time % length, time - time % length + length
+
+
+def in_whole_periods(stage: Reduction, reader: Cells, coverage: Coverage) -> Reduction:
+    """A save takes only whole periods. An omitted limit takes in the rest of its period, if the reader selects that."""
+    cells, root = stage.cells, stage.cells.source
+    while isinstance(root, Stage):
+        if isinstance(root.reduction, WrittenJob):
+            return stage
+        root = root.reduction.cells.source
+    first, last = range_of(cells, coverage)
+    start, end = _period_around(first, stage)[0], _period_around(last - 1, stage)[1]
+    if cells.start is None and reader.start is not None and reader.start <= start < first:
+        cells = replace(cells, start=start)
+    if cells.end is None and reader.end is not None and last < end <= reader.end:
+        cells = replace(cells, end=end)
+    return replace(stage, cells=cells)
 
 
 def region_of(reduction: Reduction, coverage: Coverage) -> dict[str, float] | None:
