@@ -376,13 +376,24 @@ How each bug showed, what caused it, and how it was fixed.
 - [B423: a saved dataset's regions got another stage's names](bugs/b423-labels-of-another-stage.md)
 - [B425: a dataset that 0.2.0 saved could not be refreshed](bugs/b425-earlier-save-not-refreshed.md)
 - [B426: a quality flag in a formula was refused](bugs/b426-flag-in-a-formula-refused.md)
+- [B427: Data that xarray could not write was refused from memory](bugs/b427-unwritable-arrays.md)
+- [B428: A date in a band's description split a TIFF series](bugs/b428-dates-in-bands.md)
+- [B429: GRIB of another origin replaced a step](bugs/b429-grib-origin.md)
 - [B43: an ingest was acknowledged on the receipts of dead nodes](bugs/b43-receipts-of-dead-nodes.md)
+- [B430: Another forecast run replaced a step in NetCDF](bugs/b430-netcdf-runs.md)
+- [B431: Four kinds of attribute were in no description](bugs/b431-undescribed-attributes.md)
+- [B432: The export of a namesake replaced any unit](bugs/b432-namesake-export.md)
 - [B434: a refresh stored overlapping periods](bugs/b434-periods-out-of-step.md)
 - [B435: a rotted manifest made a backup of an older catalog](bugs/b435-rotted-manifest-backed-up.md)
 - [B44: after a recovery, a site and two nodes could be a quorum](bugs/b44-too-few-seats-after-a-recovery.md)
 - [B447: Python's save was refused after it had taken effect](bugs/b447-saved-yet-refused.md)
 - [B45: a recovery went ahead without a voter that it did not know of](bugs/b45-recovery-overlooks-a-voter.md)
+- [B455: a packed TIFF lost its valid range](bugs/b455-lone-end-of-range-dropped.md)
+- [B456: a scale of 1.000000e+00 dropped a TIFF's range](bugs/b456-scale-of-one-dropped-range.md)
+- [B457: a packed float TIFF was stored unscaled](bugs/b457-packed-floats-unasked.md)
+- [B458: a ragged file with spare room was refused](bugs/b458-unwritten-bytes.md)
 - [B46: a Zarr store that was moved during its ingest was stored as missing](bugs/b46-zarr-store-moved.md)
+- [B461: `missing_values = 0` hid every zero](bugs/b461-count-taken-for-a-mark.md)
 - [B47: a constant GRIB2 field was read a hundred times too small](bugs/b47-constant-grib-field.md)
 - [B48: a grid mapping's scale was ignored, and a sinusoidal one dropped cells](bugs/b48-grid-mappings.md)
 - [B49: missing values that were listed in text counted as values](bugs/b49-marks-in-text.md)

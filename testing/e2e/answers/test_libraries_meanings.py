@@ -37,7 +37,9 @@ def test_a_mark_for_missing_cells_is_read_or_asked_about(mirror, tmp_path):
     def marked(**attributes):
         return save(grid([[[10.0, 10], [10, -9999]]], **attributes), tmp_path / f"{'_'.join(attributes)}.nc")
 
-    for name in "nodatavals", "missing_values", "FILLVAL":
+    count = save(grid(np.ones((1, 2, 2)), missing_values=0), tmp_path / "count.nc")
+    assert "missing_values" in trixel("inspect", count).failed()
+    for name in "nodatavals", "FILLVAL":
         load(mirror, name.lower(), marked(**{name: -9999.0}))
         assert ask(mirror, name.lower(), "mean(@.v)") == [10]
     for name, number in {"fill": -9999, "missing_flag": -9999, "missing": 0, "valid_minimum": 0}.items():
@@ -157,6 +159,22 @@ def test_a_tiff_is_not_unpacked_by_leftover_tags(mirror, tmp_path):
         expect_cells(mirror, f"{name}.band_1", X, *PLACE)
 
 
+def test_a_tiff_keeps_a_range_that_gdal_has_not_applied(mirror, tmp_path):
+    lone, unpacked = {"NETCDF_VARNAME": "t", "valid_min": "4"}, {"scale_factor": "1.000000e+00", "valid_min": "2"}
+    load(mirror, "lone_end", tiff(tmp_path / "a.tif", np.int16([2 * X]), lone, 0.5), timeless=True)
+    load(
+        mirror,
+        "scale_of_one",
+        tiff(tmp_path / "b.tif", np.float32([X]), unpacked),
+        timeless=True,
+        valid_range="band_1=applied",
+    )
+    for name in "lone_end", "scale_of_one":
+        expect_cells(mirror, f"{name}.band_1", HOLED, *PLACE)
+    doubtful = tiff(tmp_path / "c.tif", np.float32([X]), {"scale_factor": "0.5"})
+    assert "tagged_scale_factor" in trixel("inspect", doubtful, timeless=True).failed()
+
+
 def test_a_tiff_s_range_may_be_in_braces(mirror, tmp_path):
     file = tiff(tmp_path / "a.tif", np.int16([X]), {"valid_range": "{2,400}"})
     load(mirror, "braces", file, timeless=True)
@@ -236,3 +254,19 @@ def test_each_quantity_may_have_counts_of_its_own(mirror, tmp_path):
         load(mirror, name, file, variables=name)
         expect_cells(mirror, f"{name}.{name}", data[name].values, data[name].values, data[name].values / 10)
     assert "a dataset of its own" in trixel("inspect", file, variables="heat,salt").failed()
+
+
+def test_unwritten_bytes_are_no_observations(tmp_path):
+    def observed(values, **attributes):
+        return "obs", values, attributes
+
+    arrays = {
+        "lat": ("station", [1.0], {"units": "degrees_north"}),
+        "lon": ("station", [1.0], {"units": "degrees_east"}),
+        "row_size": ("station", [2], {"sample_dimension": "obs"}),
+        "time": observed([0, 1, np.nan], units="days since 2020-01-01"),
+        "t": observed([1, 2, np.nan], coordinates="time lat lon"),
+        "qc": observed(np.int8([0, 0, -127]), coordinates="time lat lon"),
+    }
+    xr.Dataset(arrays).to_netcdf(tmp_path / "a.nc")
+    trixel("inspect", tmp_path / "a.nc", variables="t").succeeded()

@@ -20,7 +20,7 @@ _PLANE = ("y", "x")
 _CACHE_BYTES = 256 << 20
 _FLOAT32_MAX = float(np.finfo(np.float32).max)
 _PACKING = re.compile(r"scale_?factor|add_?offset", re.IGNORECASE)
-_NO_PACKING = re.compile(r"(.*factor=1|.*offset=-?0)(\.0*)?", re.IGNORECASE)
+_NO_PACKING = re.compile(r"(.*factor=1|.*offset=-?0)(\.0*)?(e[-+]?0+)?f?", re.IGNORECASE)
 _RANGE = re.compile(r"valid_?(range|min|max)", re.IGNORECASE)
 _LIST_OF_NUMBERS = re.compile(r"valid|missing|fill|nodata", re.IGNORECASE)
 _NAMES_OF_QUANTITY = ("NETCDF_VARNAME", "GRIB_ELEMENT", "long_name", "standard_name")
@@ -111,16 +111,27 @@ def _tags_in_force(raster: Any, band: int, stored: np.dtype[Any]) -> dict[str, A
     ranges = [name for name in tags if _RANGE.fullmatch(name)]
     if packings and not is_packed:
         left = {name: tags.pop(name) for name in packings + ranges}
-        # Integers may still be packed, which is asked about under these names.
-        tags |= {f"tagged_{name}": left[name] for name in packings if stored.kind != "f"}
+        # Only GDAL's floats are known to be unpacked. Any others are asked about under these names.
+        is_unpacked = stored.kind == "f" and "NETCDF_VARNAME" in tags
+        tags |= {f"tagged_{name}": left[name] for name in packings if not is_unpacked}
         tags |= misread("applied a scale that was left among the tags")
-    elif is_packed and ranges and "NETCDF_VARNAME" in tags:
+    elif is_packed and ranges and "NETCDF_VARNAME" in tags and _was_applied([tags[name] for name in ranges]):
         # Their type, which said whether they bound the packed numbers, is lost. GDAL applied them to its source.
         tags = {name: tags[name] for name in tags if name not in ranges} | misread("applied its source's valid range")
     for name in filter(_LIST_OF_NUMBERS.search, tags):
         if tags[name].startswith("{"):
             tags[name] = tags[name].strip("{}").replace(",", " ")
     return tags
+
+
+def _was_applied(ranges: list[str]) -> bool:
+    """GDAL applies a NetCDF source's valid range only if it has both ends, and they are whole."""
+    ends = [end.strip() for text in ranges for end in text.strip("{}").split(",")]
+    if len(ends) > 1 and not all(re.fullmatch(r"-?\d+", end) for end in ends):
+        raise Unreadable(
+            "its valid range may bound its packed or its unpacked numbers. Ingest the NetCDF file that it was made from"
+        )
+    return len(ends) > 1
 
 
 def _meaning(band: dict[str, Any], tags: dict[str, str]) -> dict[str, str]:

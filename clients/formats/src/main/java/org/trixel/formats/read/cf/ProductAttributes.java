@@ -41,8 +41,7 @@ final class ProductAttributes {
             "fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "badvalue", "badvaluescaled");
 
     /** Those that release 0.2 passed over. */
-    private static final Set<String> FURTHER_MARKS =
-            Set.of("nodatavals", "nodatavalues", "missingvalues", "fillvalues", "fillval");
+    private static final Set<String> FURTHER_MARKS = Set.of("nodatavals", "nodatavalues", "fillvalues", "fillval");
 
     private static final Set<String> MODIS_ATMOSPHERE_MARKS =
             Set.of("slopeandoffsetusage", "geolocationpointer", "cellalongswathsampling", "derivedfromleveldataset");

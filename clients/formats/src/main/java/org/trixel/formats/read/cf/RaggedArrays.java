@@ -143,6 +143,8 @@ final class RaggedArrays {
             if (array.group().equals(counts.group())
                     && array.dimensions().equals(List.of(observations))
                     && array.content() instanceof FileArray.Numbers
+                    // An unwritten byte is not read as missing.
+                    && array.numbers().type().bytes() > 1
                     && (!array.isAxis() || CoordinateRole.TIME.fits(array))
                     && hasValuesFrom(counted, array)) {
                 throw new UnreadableFile(
