@@ -136,6 +136,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [A thousand machines](measurements/a-thousand-machines.md)
 - [Whole analyses against xarray](measurements/analyses.md)
 - [The catalog at 3 million ingests](measurements/catalog-size.md)
+- [What the fixes of 0.3.0 cost](measurements/cost-of-fixes.md)
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
 - [Performance up to `517434b7`: every series that the documents held](measurements/earlier-performance.md)
 - [The fourteen shapes of job, after their second round](measurements/fourteen-shapes.md)
