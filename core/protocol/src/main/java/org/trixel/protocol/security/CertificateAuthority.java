@@ -105,12 +105,13 @@ public final class CertificateAuthority {
 
     /**
      * The content of {@code authority.pem}. Strict readers need a key identifier in it, which an early release left out. Tokens
-     * pin that release's certificate, so it stays in the nodes' chains, and the file gets another for the same name and key.
+     * pin that release's certificate, so it stays last in the nodes' chains and here, after another for the same name and key.
      */
     private String anchor() throws IOException {
         boolean isComplete =
                 new X509CertificateHolder(certificate).getExtension(Extension.subjectKeyIdentifier) != null;
-        return pem("CERTIFICATE", isComplete ? certificate : selfSigned(keyIn(certificate)));
+        String pinned = pem("CERTIFICATE", certificate);
+        return isComplete ? pinned : pem("CERTIFICATE", selfSigned(keyIn(certificate))) + pinned;
     }
 
     private static PublicKey keyIn(byte[] certificate) throws IOException {

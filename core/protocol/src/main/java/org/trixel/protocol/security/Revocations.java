@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,9 +52,9 @@ public final class Revocations {
 
     public static Revocations beside(NodeCredentials node) throws IOException {
         try (InputStream pem = Files.newInputStream(node.authority())) {
-            return new Revocations(
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem), fileOf(node));
-        } catch (CertificateException e) {
+            var all = CertificateFactory.getInstance("X.509").generateCertificates(pem);
+            return new Revocations((X509Certificate) Iterables.getLast(all), fileOf(node));
+        } catch (CertificateException | NoSuchElementException e) {
             throw new IOException(node.authority() + " holds no certificate", e);
         }
     }
