@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,7 +52,7 @@ public final class Revocations {
     public static Revocations beside(NodeCredentials node) throws IOException {
         try (InputStream pem = Files.newInputStream(node.authority())) {
             var all = CertificateFactory.getInstance("X.509").generateCertificates(pem);
-            return new Revocations((X509Certificate) Iterables.getLast(all), fileOf(node));
+            return new Revocations((X509Certificate) List.copyOf(all).getLast(), fileOf(node));
         } catch (CertificateException | NoSuchElementException e) {
             throw new IOException(node.authority() + " holds no certificate", e);
         }
