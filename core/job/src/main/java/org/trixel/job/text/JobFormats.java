@@ -25,6 +25,11 @@ public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered
         return ofSnapshot < 8;
     }
 
+    /** Whether the snapshot keeps the rules of release 0.3.0 or earlier, which docs/upgrades.md lists. */
+    public boolean isBeforeFormat9() {
+        return ofSnapshot < 9;
+    }
+
     public boolean mayCutSpaceFirst() {
         return ofPartials >= 7;
     }

@@ -35,7 +35,7 @@ class FormatGateTest {
         gather(Command.getDescriptor(), format, unmarked);
 
         assertThat(unmarked.entrySet().stream().map(Object::toString))
-                .as("the numbers without the mark of a later format, such as [(trixel.v1.since_format) = 8]")
+                .as("the numbers without the mark of a later format, such as [(trixel.v1.since_format) = 9]")
                 .containsExactlyInAnyOrderElementsOf(
                         Resources.readLines(Resources.getResource("log-format-" + format + ".txt"), UTF_8));
     }
