@@ -9,12 +9,14 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import xarray as xr
+from numpy.typing import NDArray
 
 from trixel import period_notes, times
 from trixel.errors import older_release
-from trixel.query.area import MICRO, Arc, Area, Axes, Box
+from trixel.query.area import FIRST_LONGITUDE, MICRO, Arc, Area, Axes, Box
 from trixel.query.expression import Level, variable
-from trixel.query.frames import MAP, TWIN_SUFFIX, Cells, SavedPeriods, Shape, Stored
+from trixel.query.frames import MAP, TWIN_SUFFIX, Cells, Reduction, SavedPeriods, Shape, Stored
 from trixel.query.model import Query
 from trixel.result.assembly import Assembly, MemoryTable
 from trixel.result.header import attributes_of
@@ -53,7 +55,9 @@ class Description:
         has_time = dataset.timing != "TIMELESS"
         space = tuple(grid.grouped_axes) if grid.south_edges else MAP
         is_swath, is_curvilinear = self.geometry == "swath", self.geometry == "curvilinear"
-        return Shape(_CALENDARS[dataset.calendar], has_time, space, axes, is_swath, is_curvilinear)
+        first = attributes_of(dataset.metadata.attributes).get(FIRST_LONGITUDE)
+        first = None if first is None else round(first * MICRO)
+        return Shape(_CALENDARS[dataset.calendar], has_time, space, axes, is_swath, is_curvilinear, first)
 
     @property
     def levels(self) -> dict[str, Level]:
@@ -247,7 +251,7 @@ class PinnedCoverage:
     def __init__(self, catalog: Catalog) -> None:
         self.catalog = catalog
         self._known: dict[tuple[str, ...], Description] = {}
-        self._extremes: dict[tuple[Stored, int, int, Box], list[int]] = {}
+        self._probes: dict[tuple[Stored, str], xr.Dataset] = {}
         self._periods: dict[Stored, SavedPeriods | None] = {}
 
     def times(self, dataset: Stored, read: Collection[str]) -> tuple[int, int] | None:
@@ -256,28 +260,33 @@ class PinnedCoverage:
         covered = message.times if read and moved and moved.isdisjoint(read) else message.coverage.job_times
         return (covered.start, covered.end) if message.coverage.HasField("job_times") else None
 
-    def times_within(self, dataset: Stored, read: Collection[str], start: int, end: int, box: Box) -> tuple[int, int]:
-        if dataset.shape.is_swath:
-            held = self._extreme_times(dataset, start, end, box)
-        else:
-            steps = self.described(dataset, wants_steps=True).steps(read)
-            held = steps[(start <= steps) & (steps < end)].tolist()
-        return min(held, default=end), max(held, default=start - 1) + 1
+    def steps(self, grid: Stored, read: Collection[str]) -> NDArray[np.int64]:
+        return self.described(grid, wants_steps=True).steps(read)
 
-    def _extreme_times(self, swath: Stored, start: int, end: int, box: Box) -> list[int]:
-        """The catalog knows only where granules begin and end, so a small job finds a range's first and last cell."""
-        if (key := (swath, start, end, box)) not in self._extremes:
+    def extremes(self, swath: Stored, start: int, end: int, box: Box) -> list[int]:
+        found = self._probe(swath, start, end, box, compute={"first": "min(time)", "last": "max(time)"})
+        days = found.to_dataarray().values
+        return [round(each * times.DAY) for each in days[~np.isnan(days)]]
+
+    def counts(self, swath: Stored, start: int, end: int, box: Box, by: str) -> NDArray[np.float64]:
+        return np.asarray(self._probe(swath, start, end, box, group={"time": by}, compute={"cells": "count(1)"}).cells)
+
+    def saved_origin(self, reduction: Reduction) -> int | None:
+        return None
+
+    def _probe(self, swath: Stored, start: int, end: int, box: Box, **parts: Any) -> xr.Dataset:
+        """The catalog knows only where granules begin and end, so a small job finds out when a swath has cells."""
+        time = [times.iso(edge, swath.shape.calendar) for edge in (start, end)]
+        job = {"from": swath.name, "time": time, "region": box.region(None), "reuse": self.catalog.may_reuse, **parts}
+        if (key := (swath, json.dumps(job))) not in self._probes:
             self.described(swath)
-            federation, time = self.catalog.federation, [times.iso(edge, swath.shape.calendar) for edge in (start, end)]
-            job = {"from": swath.name, "time": time, "compute": {"first": "min(time)", "last": "max(time)"}}
             request = self.catalog.submission({swath.name: swath.generation})
-            request.text = json.dumps(job | {"region": box.region(None), "reuse": self.catalog.may_reuse})
-            with Assembly(table := MemoryTable(2**20)) as assembly:
-                Download(federation, request, on_layout=assembly.begin, on_blocks=assembly.accept).run()
+            request.text = key[1]
+            with Assembly(table := MemoryTable(2**26)) as assembly:
+                Download(self.catalog.federation, request, on_layout=assembly.begin, on_blocks=assembly.accept).run()
                 assembly.finish()
-            days = table.header.decoded(table.values).to_dataarray().values
-            self._extremes[key] = [round(each * times.DAY) for each in days[~np.isnan(days)]]
-        return self._extremes[key]
+            self._probes[key] = table.header.decoded(table.values)
+        return self._probes[key]
 
     def box(self, dataset: Stored) -> Box | None:
         return self.described(dataset, wants_coverage=True).box()

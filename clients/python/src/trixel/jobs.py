@@ -15,6 +15,7 @@ from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import CoverageWarning, bad_argument, older_release
 from trixel.progress import ProgressBar
 from trixel.query import compiler
+from trixel.query.as_in_xarray import Finish, finish_of
 from trixel.query.model import Query
 from trixel.query.regions import Regions
 from trixel.query.written import WrittenJob, features_of, groups_of
@@ -37,10 +38,13 @@ _MAX_INLINE_CHARACTERS = 100_000
 class _Result:
     """The ways to fetch one job's result. `job` is its id, or a submission that the fetch is to carry."""
 
-    def __init__(self, federation: Federation, job: str | SubmitRequest, regions: Regions | None) -> None:
+    def __init__(
+        self, federation: Federation, job: str | SubmitRequest, regions: Regions | None, finish: Finish | None = None
+    ) -> None:
         self._federation = federation
         self._job = job
         self._regions = regions
+        self._finish = finish
 
     def report(self) -> dict[str, Any]:
         with closing(ProgressBar()) as bar:
@@ -55,8 +59,12 @@ class _Result:
         chunking = Download(self._federation, self._job, only=(), on_layout=layouts.append).run().chunking
         if is_sparse(layouts[0]):
             # Its trixels are known only once all of it has been computed.
-            return _Result(self._federation, job_id, self._regions).in_memory(MAX_BYTES)
-        return labelled(lazy_dataset(layouts[0], chunking, fetch), job_id, self._regions, Catalog(self._federation))
+            return _Result(self._federation, job_id, self._regions, self._finish).in_memory(MAX_BYTES)
+        return self._labelled(lazy_dataset(layouts[0], chunking, fetch), job_id)
+
+    def _labelled(self, result: xr.Dataset, job_id: str) -> xr.Dataset:
+        result = labelled(result, job_id, self._regions, Catalog(self._federation))
+        return self._finish.applied(result) if self._finish else result
 
     def _into(self, assembly: Assembly) -> dict[str, Any]:
         with closing(ProgressBar()) as bar:
@@ -74,7 +82,7 @@ class _Result:
         with Assembly(table := MemoryTable(max_bytes)) as assembly:
             report = self._into(assembly)
         _warn(report)
-        return labelled(table.header.decoded(table.values), report["job"], self._regions, Catalog(self._federation))
+        return self._labelled(table.header.decoded(table.values), report["job"])
 
     def in_file(self, path: str | os.PathLike[str]) -> Path:
         with result_file(target := Path(path).expanduser()) as assembly:
@@ -91,12 +99,19 @@ def _warn(report: dict[str, Any]) -> None:
 class Job:
     """A submitted job. Fetching it waits for its end, and interrupting that cancels nothing."""
 
-    def __init__(self, federation: Federation, id: str, snapshot: int, regions: Regions | None = None) -> None:
+    def __init__(
+        self,
+        federation: Federation,
+        id: str,
+        snapshot: int,
+        regions: Regions | None = None,
+        finish: Finish | None = None,
+    ) -> None:
         self.id = id
         self.snapshot = snapshot
         self._federation = federation
         self._is_cancelled = False
-        self._result = _Result(federation, id, regions)
+        self._result = _Result(federation, id, regions, finish)
 
     @property
     def zarr_url(self) -> str:
@@ -178,13 +193,13 @@ class Submission:
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)
         self.job: dict[str, Any] = compiled | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
+        self._finish = None if saved else finish_of(query, coverage)
         self._request = coverage.catalog.submission(generations)
         if (
             isinstance(job := query.frame, WrittenJob)
             and query.entries == compiler.entries_of(job)
             and len(job.files) < 2
             and catalog.may_reuse
-            and not (saved and saved.adds_twins)
         ):
             self._request.text, self._request.regions = job.text, job.files[0][1] if job.files else ""
         else:
@@ -214,7 +229,7 @@ class Submission:
 
     def compute(self, max_bytes: int) -> xr.Dataset:
         self._request.max_result_bytes = int(min(max_bytes, 2**62))
-        return _Result(self._federation, self._request, self._regions).in_memory(max_bytes)
+        return _Result(self._federation, self._request, self._regions, self._finish).in_memory(max_bytes)
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         return _Result(self._federation, self._request, self._regions).in_file(path)
@@ -222,7 +237,7 @@ class Submission:
     def submit(self) -> Job:
         self._request.detached = True
         confirmed = self._confirm()
-        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions)
+        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish)
 
     def save(self, name: str) -> None:
         if self._periods:
@@ -240,7 +255,7 @@ class Submission:
         return confirmed
 
     def open(self) -> xr.Dataset:
-        return _Result(self._federation, self._request, self._regions).lazily(self._request.id)
+        return _Result(self._federation, self._request, self._regions, self._finish).lazily(self._request.id)
 
     def _timed(self, millis: int) -> SubmitRequest:
         self._request.timeout_millis = millis

@@ -8,12 +8,14 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any
 
+from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import Refused
-from trixel.query import compiler, empty_boxes, written
+from trixel.query import compiler, empty_boxes, empty_periods, written
 from trixel.query.area import MICRO, TURN, Area, Box
 from trixel.query.expression import substitute
-from trixel.query.frames import TWIN_SUFFIX, SavedPeriods, Stored
+from trixel.query.frames import Reduction, SavedPeriods, Stored
+from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 from trixel.query.regions import Regions
 from trixel.v1.datasets_pb2 import DescribeRequest
@@ -61,30 +63,29 @@ class SavedCoverage(PinnedCoverage):
         self._name = name
         self._query = query
         self._heeds_notes = True
-        self.adds_twins = False
 
     def to_job(self) -> compiler.Compiled:
-        """A dataset keeps its formulas, if it was first saved without twins or before its inputs had notes."""
-        target = compiler.SaveTarget(None)
-        with suppress(Refused):
-            target = compiler.SaveTarget(self.catalog.describe(self._name).source.twinned)
-        compiled = compiler.to_job(self._query, self, target)
-        if target.twinned and isinstance(self._query.frame, written.WrittenJob) and self._parts:
-            # `to_job` gives no twins. The nodes still refuse a job that differs in anything else.
-            twins = {name + TWIN_SUFFIX for name in target.twinned}
-            first, own = self._parts[0]["compute"], compiled.job["compute"]
-            self.adds_twins = first.keys() - twins == own.keys()
-            if self.adds_twins:
-                compiled.job["compute"] = first | own
+        """A dataset keeps its formulas, if it was first saved before its inputs had notes."""
+        compiled = compiler.to_job(self._query, self, is_saved=True)
         if any(self._periods.values()) and self._parts:
             self._heeds_notes = False
-            earlier = compiler.to_job(self._query, self, target)
+            earlier = compiler.to_job(self._query, self, is_saved=True)
             if _formulas(compiled.job) != _formulas(earlier.job) == _formulas(self._parts[0]):
                 return earlier
         return compiled
 
     def saved_periods(self, dataset: Stored) -> SavedPeriods | None:
         return super().saved_periods(dataset) if self._heeds_notes else None
+
+    def saved_origin(self, reduction: Reduction) -> int | None:
+        frame = as_reduction(self._query).frame
+        if not isinstance(frame, Reduction) or not frame.shape.has_time:
+            return None
+        if isinstance(origin := empty_periods.origin_of_steps(frame), Reduction) and origin.time == reduction.time:
+            for part in self._parts:
+                if part.get("group", {}).get("time") == reduction.time and "time" in part:
+                    return times.period_of(str(part["time"][0]), reduction.shape.calendar)[0]
+        return None
 
     def widened(self, swath: Stored, area: Area, box: Box, size: int | None) -> Box:
         if all(None not in each for each in area.latitudes | area.longitudes) or (covered := self.box(swath)) is None:

@@ -19,10 +19,11 @@ from trixel.api.groups import Entry, GroupBy, Key, aggregated, regridded
 from trixel.api.matches import Matches
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Formula, Reductions
+from trixel.catalog import PinnedCoverage
 from trixel.errors import Error, NotFound, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
-from trixel.query import grouping, joining, selection
-from trixel.query.expression import NULL, Expression, Text, call, number
+from trixel.query import grouping, joining, logic, longitudes, selection
+from trixel.query.expression import HOLDS, NULL, Expression, Text, call, number
 from trixel.query.grouping import Dimensions
 from trixel.query.model import Query, aligned
 
@@ -42,7 +43,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     @property
     def dims(self) -> tuple[str, ...]:
-        return self._query.dimensions()
+        return tuple(name for name in self._query.dimensions() if name not in self._query.lacking())
 
     @property
     def coords(self) -> xr.Coordinates:
@@ -60,8 +61,8 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     @property
     def lon(self) -> Array:
-        """The longitude of each cell's centre, from -180 up to 180 degrees."""
-        return self._field("lon", Text("lon"))
+        """The longitude of each cell's centre, as its file labelled it: from 0 to 360, say."""
+        return self._field("lon", longitudes.labels(self._query.on_cells()[0], self._coverage()))
 
     @property
     def time(self) -> Array:
@@ -69,17 +70,15 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         return self._field("time", _TIME)
 
     def sel(self, indexers: Mapping[str, Any] | None = None, /, **labels: Any) -> R:
-        """Selects by label. Slices include both ends, and a partial date, such as "2015", is its whole period."""
-        return self._with(selection.select(self._query, {**(indexers or {}), **labels}))
+        """Selects by label. Slices include both ends, and a partial date, such as "2015", is its whole period.
+
+        A single label drops its dimension.
+        """
+        return self._with(selection.select(self._query, {**(indexers or {}), **labels}, self._coverage()))
 
     def where(self, cond: object, other: object = None) -> R:
-        """These values where `cond` is true, `other` where it is false, and missing where it is missing."""
-        return self._combine(
-            lambda value, condition, otherwise: call("if", condition, value, otherwise),
-            self,
-            cond(self) if callable(cond) else cond,
-            other,
-        )
+        """These values where `cond` is true, and `other` elsewhere. A test of a missing value is false."""
+        return self._combine(logic.where, self, cond(self) if callable(cond) else cond, other)
 
     def isnull(self) -> R:
         return self._apply("missing", self)
@@ -88,7 +87,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         return self._combine(lambda value: call("not", call("missing", value)), self)
 
     def isin(self, values: Iterable[float]) -> R:
-        return self._combine(_equals_any, self, *values)
+        return self._combine(lambda *row: call(HOLDS, _equals_any(*row)), self, *values)
 
     def bits(self, first: int, count: int) -> R:
         """The number in `count` bits, upward from bit `first`. The lowest is bit 0."""
@@ -165,11 +164,14 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def _submission(self) -> Submission:
         return Submission(self._store._catalog, self._query)
 
+    def _coverage(self) -> PinnedCoverage:
+        return PinnedCoverage(self._store._catalog)
+
     def _with(self, query: Query) -> R:
         return cast(R, type(self)(self._store, query))
 
     def _field(self, dimension: str, field: Expression) -> Array:
-        selection.check_dimensions([dimension], self.dims)
+        selection.check_dimensions([dimension], [*self._query.dimensions(), *self._query.dropped()])
         return Array(self._store, replace(self._query.on_cells()[1], entries={_UNNAMED: field}))
 
     def _operands(self, *operands: object) -> list[Query]:
@@ -193,7 +195,9 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         value = np.asarray(value)[()] if getattr(value, "ndim", None) == 0 else value
         if value is None:
             return NULL
-        if isinstance(value, numbers.Real | np.bool_) and not isinstance(value, np.timedelta64):
+        if isinstance(value, bool | np.bool_):
+            return logic.flag(bool(value))
+        if isinstance(value, numbers.Real) and not isinstance(value, np.timedelta64):
             return number(float(value))
         if isinstance(value, times.DATE_TYPES) and list(self._query.entries.values()) == [_TIME]:
             calendar = self._query.shape.calendar
@@ -221,10 +225,14 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         return cast(R, model._with(replace(queries[0], entries={name: formula(*row) for name, row in rows.items()})))
 
     def _apply(self, function: str, *operands: object) -> R:
-        return self._combine(lambda *arguments: call(function, *arguments), *operands)
+        return self._combine(lambda *arguments: logic.applied(function, *arguments), *operands)
 
     def _reduce(self, formula: Formula, dim: Dimensions, *others: object, keys: grouping.Keys | None = None) -> R:
         cells, query = self._query.on_cells()
+        lacking = set() if others or query.pooling else query.lacking()
+        if lacking and lacking.isdisjoint({*(grouping.names_in(dim) or ()), *(keys.replaced() if keys else ())}):
+            # Each label of a coordinate counts once, and not once for each cell that has it.
+            cells, query = grouping.in_own_dimensions(query).on_cells()
         model, queries, rows = self._rows([self._with(query), *others])
         pooling = grouping.pooling_of(cells, queries, keys, dim)
         entries = {name: formula(*row) for name, row in rows.items()}
@@ -246,7 +254,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 def _equals_any(value: Expression, *choices: Expression) -> Expression:
     """A balanced tree, since a job limits how many steps follow in a row."""
     if len(choices) < 2:
-        return call("==", value, *choices) if choices else call("!=", value, value)
+        return logic.unless_missing(logic.applied("==", value, *choices)) if choices else call("!=", value, value)
     half = len(choices) // 2
     return call("or", _equals_any(value, *choices[:half]), _equals_any(value, *choices[half:]))
 

@@ -11,13 +11,14 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
 
+from trixel.api import views
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Formula, Reductions, aggregate
 from trixel.errors import bad_job
-from trixel.query import joining
-from trixel.query.area import MICRO
-from trixel.query.expression import Text, substitute
-from trixel.query.frames import CYCLES, Classes, Degrees, Grid, Space, Trixels
+from trixel.query import joining, logic, selection
+from trixel.query.area import MICRO, TURN
+from trixel.query.expression import Number, Text, call, substitute
+from trixel.query.frames import CYCLES, Classes, Degrees, Grid, Reduction, Space, Stage, Trixels
 from trixel.query.grouping import Dimensions, Keys, period_named, pooling_of
 from trixel.query.model import Query
 from trixel.query.regions import regions
@@ -109,6 +110,10 @@ class GroupBy(Reductions[R], Operators[R]):
         keys = self._keys
         if isinstance(key, By):
             (of,) = self._values._operands(self._values, key.array)[1].entries.values()
+            if of == Text("lon") and max(map(abs, key.members)) > 180:
+                logic.check_longitudes([each for each in key.members if abs(each) < np.finfo(float).max])
+                # The nodes would refuse the number that stands for an infinite edge.
+                of = call("+", of, Number(0))
             return replace(keys, classes=(*keys.classes, Classes(key.name, of, key.kind, key.members)))
         if isinstance(key, str) and key in _CYCLES:
             return replace(keys, cycles=(*keys.cycles, _CYCLES[key]))
@@ -123,20 +128,47 @@ class GroupBy(Reductions[R], Operators[R]):
         return self._values._reduce(formula, dim, *others, keys=self._keys)
 
     def _apply(self, function: str, *operands: object) -> R:
-        return self._values._apply(function, *(self._values if each is self else self._met(each) for each in operands))
+        values = self._values
+        for each in operands:
+            values = values if each is self else _where_both_lie(values, each)
+        return values._apply(function, *(values if each is self else self._met(each, values) for each in operands))
 
-    def _met(self, normal: Any) -> Any:
+    def _met(self, normal: Any, values: Lazy[R]) -> Any:
         query = _query_of(normal, "Arithmetic on groups")
         cycles = self._keys.cycles
         if self._keys != Keys(cycles=cycles) or any(cycle.name not in query.levels() for cycle in cycles):
             raise bad_job(
                 "Arithmetic on groups needs a cycle, such as 'time.month', and a reduction by the same cycle."
             )
-        query = joining.matched(self._values._operands(normal)[0], self._values._query, {"match": "cell"})
+        query = joining.matched(values._operands(normal)[0], values._query, {"match": "cell"})
         for cycle in cycles:
             dimension, field = query.levels()[cycle.name].dimension, Text(cycle.field)
             query = query.map(partial(substitute, dimension=dimension, pick=field))
         return normal._with(query)
+
+
+def _where_both_lie(values: Lazy[R], normal: Any) -> Lazy[R]:
+    """Grids meet by equal labels, as in xarray. Other cells meet the box or the grid's cell that holds them."""
+    query = _query_of(normal, "Arithmetic on groups")
+    source = query.on_cells()[0].source
+    while isinstance(source, Stage) and isinstance(stage := source.reduction, Reduction):
+        if stage.space not in (None, Grid(source := stage.cells.source)):
+            return values
+    if not (values._query.shape.axes and query.shape.axes):
+        return values
+    catalog = values._store._catalog
+    own, theirs = views.axes_of(catalog, values._query), views.axes_of(catalog, query)
+    for name in theirs:
+        shared = np.flatnonzero(np.isin(own.get(name, []), theirs[name] + np.array([[-TURN], [0], [TURN]])))
+        if not len(shared) or shared[-1] - shared[0] >= len(shared):
+            raise bad_job(
+                f"The groups and the reduction differ along '{name}'. Select the same cells in each,"
+                " or bring one to the other's grid with regrid."
+            )
+        if len(shared) < len(own[name]):
+            ends = {name: slice(*own[name][shared[[0, -1]]] / MICRO)}
+            values = type(values)(values._store, selection.select(values._query, ends, values._coverage()))
+    return values
 
 
 def aggregated(values: Lazy[Any], keys: Keys | None, dim: Dimensions, entries: Mapping[str, Entry]) -> Dataset:

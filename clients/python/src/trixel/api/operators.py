@@ -15,7 +15,7 @@ _UFUNCS = {
     **{"minimum": "least", "maximum": "greatest", "power": "pow", "remainder": "mod"},
     **{"add": "+", "subtract": "-", "multiply": "*", "divide": "/", "isnan": "missing"},
     **{"equal": "==", "not_equal": "!=", "less": "<", "less_equal": "<=", "greater": ">", "greater_equal": ">="},
-    **{"bitwise_and": "and", "bitwise_or": "or", "invert": "not"},
+    **{"bitwise_and": "&", "bitwise_or": "|", "invert": "~"},
     **{"logical_and": "and", "logical_or": "or", "logical_not": "not"},
 }
 
@@ -70,16 +70,16 @@ class Operators(ABC, Generic[R]):
         return self._apply("mod", other, self)
 
     def __and__(self, other: object) -> R:
-        return self._apply("and", self, other)
+        return self._apply("&", self, other)
 
     def __rand__(self, other: object) -> R:
-        return self._apply("and", other, self)
+        return self._apply("&", other, self)
 
     def __or__(self, other: object) -> R:
-        return self._apply("or", self, other)
+        return self._apply("|", self, other)
 
     def __ror__(self, other: object) -> R:
-        return self._apply("or", other, self)
+        return self._apply("|", other, self)
 
     def __eq__(self, other: object) -> R:  # type: ignore[override]
         return self._apply("==", self, other)
@@ -106,4 +106,4 @@ class Operators(ABC, Generic[R]):
         return self._apply("abs", self)
 
     def __invert__(self) -> R:
-        return self._apply("not", self)
+        return self._apply("~", self)

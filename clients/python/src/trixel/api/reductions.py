@@ -7,7 +7,8 @@ from typing import Generic, TypeAlias
 
 from trixel.api.operators import R
 from trixel.errors import bad_job
-from trixel.query.expression import NULL, Aggregate, Expression, Text, call, number
+from trixel.query import logic
+from trixel.query.expression import NULL, OR_ZERO, Aggregate, Expression, Text, call, number
 from trixel.query.grouping import Dimensions
 
 Formula: TypeAlias = Callable[..., Expression]
@@ -38,11 +39,16 @@ class Reductions(ABC, Generic[R]):
 
     def count(self, dim: Dimensions = None) -> R:
         """How many values are not missing."""
-        return self._reduce(aggregate("count"), dim)
+        return self._reduce(lambda x: call(OR_ZERO, aggregate("count")(x)), dim)
 
-    def sum(self, dim: Dimensions = None) -> R:
-        """The exact sum, rounded once. An empty sum is missing."""
-        return self._reduce(aggregate("sum"), dim)
+    def sum(self, dim: Dimensions = None, *, min_count: int | None = None) -> R:
+        """The exact sum, rounded once. It is missing if it has fewer than `min_count` terms."""
+
+        def of_enough(x: Expression) -> Expression:
+            has_enough = call(">=", aggregate("count")(x), number(min_count or 0))
+            return aggregate("sum")(x) if min_count == 1 else call("if", has_enough, aggregate("sum")(x), NULL)
+
+        return self._reduce(of_enough if min_count else logic.total, dim)
 
     def min(self, dim: Dimensions = None) -> R:
         return self._reduce(aggregate("min"), dim)
@@ -72,7 +78,7 @@ class Reductions(ABC, Generic[R]):
         interpolation = [] if method == "inverted_cdf" else [Text(f'"{method}"')]
         return self._reduce(aggregate("quantile", number(q), *interpolation), dim)
 
-    def cov(self, y: object, dim: Dimensions = None, *, ddof: float = 0) -> R:
+    def cov(self, y: object, dim: Dimensions = None, *, ddof: float = 1) -> R:
         return self._reduce(_moment("cov", ddof), dim, y)
 
     def corr(self, y: object, dim: Dimensions = None) -> R:

@@ -6,10 +6,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 
 from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
-from trixel.query import limits
+from trixel.query import as_in_xarray, limits
 from trixel.query.area import MICRO
 from trixel.query.expression import Expression, Variable, all_levels
 from trixel.query.formulas import Formulas, plain
@@ -27,25 +28,31 @@ class Summary(NamedTuple):
 
 
 def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
-    found: dict[str, Any] = {name: labels_of(level) for name, level in query.levels().items()}
+    levels = as_in_xarray.levels_of(query, PinnedCoverage(catalog))
+    found: dict[str, Any] = {name: labels_of(level) for name, level in levels.items()}
     if "trixel" in query.dimensions():
         return xr.Coordinates(found)
     cells, shape = query.on_cells()[0], query.shape
     if isinstance(cells.source, Stored) and shape.has_time and not shape.is_swath:
         encoding = {"units": "milliseconds since 1970-01-01", "calendar": shape.calendar}
         found = {"time": ("time", _selected_steps(cells, query, PinnedCoverage(catalog)), encoding)} | found
-    if shape.axes:
-        south, north, arc = limits.box_of(cells.source, cells.area.bounded(), PinnedCoverage(catalog))
-        latitudes, eastward = (
-            np.array(shape.axes.latitudes),
-            (np.array(shape.axes.longitudes) - arc.west) % (360 * MICRO),
-        )
-        axes = {
-            "lat": latitudes[(south <= latitudes) & (latitudes <= north)],
-            "lon": arc.west + np.sort(eastward[eastward <= arc.width]),
-        }
-        found |= {name: axes[name] / MICRO for name in shape.space}
-    return xr.decode_cf(xr.Dataset(coords=found)).coords
+    found |= {name: labels / MICRO for name, labels in axes_of(catalog, query, with_dropped=True).items()}
+    coordinates = xr.decode_cf(xr.Dataset(coords=found))
+    return coordinates.squeeze([name for name in query.dropped() if coordinates.sizes.get(name) == 1]).coords
+
+
+def axes_of(catalog: Catalog, query: Query, *, with_dropped: bool = False) -> dict[str, NDArray[np.int64]]:
+    """The selected centres of a rectilinear grid, in microdegrees."""
+    cells, shape = query.on_cells()[0], query.shape
+    if not shape.axes:
+        return {}
+    south, north, arc = limits.box_of(cells.source, cells.area.bounded(), PinnedCoverage(catalog))
+    latitudes, eastward = np.array(shape.axes.latitudes), (np.array(shape.axes.longitudes) - arc.west) % (360 * MICRO)
+    axes = {
+        "lat": latitudes[(south <= latitudes) & (latitudes <= north)],
+        "lon": arc.west + np.sort(eastward[eastward <= arc.width]),
+    }
+    return {name: axes[name] for name in shape.space if with_dropped or name not in query.dropped()}
 
 
 def _selected_steps(cells: Cells, query: Query, coverage: PinnedCoverage) -> np.ndarray[Any, np.dtype[np.int64]]:

@@ -4,9 +4,10 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from trixel.ingest.positions import Integers, Positions
-from trixel.query.area import MICRO, TURN
+from trixel.query.area import FIRST_LONGITUDE, MICRO, TURN
 from trixel.v1.attribute_pb2 import AttributeProto
 from trixel.v1.model_pb2 import DatasetMetadataProto, EdgesProto
 
@@ -22,6 +23,8 @@ _LEAST_GAP = 5 * MICRO
 
 def metadata_of(positions: Positions, names: Iterable[str]) -> DatasetMetadataProto:
     metadata = DatasetMetadataProto(attributes=_attributes(positions.data.attrs))
+    if (first := _first_longitude(positions.data[positions.longitude].values)) is not None:
+        metadata.attributes.add(name=FIRST_LONGITUDE, numbers=[first])
     for name in names:
         metadata.variables.add(name=name, attributes=_attributes(positions.data[name].attrs))
     if positions.schema.HasField("curvilinear"):
@@ -40,6 +43,18 @@ def _attributes(attributes: Mapping[Any, Any]) -> Iterator[AttributeProto]:
             yield AttributeProto(name=name, integers=np.ravel(value).astype(np.int64).tolist())
         elif kind == "f" and np.size(value):
             yield AttributeProto(name=name, numbers=np.ravel(value).tolist())
+
+
+def _first_longitude(labels: NDArray[Any]) -> float | None:
+    """From where the labels run eastward. None if they lie from -180 to 180, and cannot cross the antimeridian."""
+    labels = labels[np.isfinite(labels)]
+    least, greatest = (float(labels.min()), float(labels.max())) if labels.size else (0, 0)
+    if least >= -180 and greatest < 180:
+        return -180 if greatest - least > 180 else None
+    if least >= 0 and greatest < 360:
+        return 0
+    # Halfway round the gap, which no rounding of a label crosses.
+    return round(min(least, (least + greatest - 360) / 2), 6)
 
 
 def _box(latitudes: Integers, longitudes: Integers) -> EdgesProto:

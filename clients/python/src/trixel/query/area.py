@@ -9,6 +9,8 @@ from trixel.errors import bad_job
 
 MICRO = 1_000_000
 POLE, HALF_TURN, TURN = 90 * MICRO, 180 * MICRO, 360 * MICRO
+# A dataset has this attribute if its first file's longitudes pass 180 or -180, or may cross the antimeridian.
+FIRST_LONGITUDE = "first_longitude"
 
 
 def wrapped(longitude: int) -> int:

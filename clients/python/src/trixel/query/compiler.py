@@ -6,8 +6,9 @@ from dataclasses import replace
 from functools import partial, reduce
 from typing import Any, NamedTuple
 
+from trixel import times
 from trixel.errors import bad_job
-from trixel.query import empty_periods, limits, regions
+from trixel.query import cycles, empty_periods, limits, regions
 from trixel.query.area import MICRO
 from trixel.query.expression import (
     NULL,
@@ -23,6 +24,7 @@ from trixel.query.expression import (
 )
 from trixel.query.formulas import Formulas, counted_once, members, plain, shared_masks, unmasked, unused
 from trixel.query.frames import (
+    CYCLES,
     TWIN_SUFFIX,
     Cells,
     Degrees,
@@ -50,38 +52,27 @@ class Compiled(NamedTuple):
     periods: SavedPeriods | None
 
 
-class SaveTarget(NamedTuple):
-    """`twinned` is as in `Stored`, or None before the first save."""
-
-    twinned: frozenset[str] | None
-
-
-def to_job(query: Query, coverage: limits.Coverage, target: SaveTarget | None = None) -> Compiled:
+def to_job(query: Query, coverage: limits.Coverage, *, is_saved: bool = False) -> Compiled:
     query = as_reduction(query)
-    entries = _entries(query, coverage, target)
-    compiler = _Compiler(coverage, {}, is_saved=target is not None)
+    entries = named_entries(query)
+    compiler = _Compiler(coverage, {}, is_saved=is_saved)
+    if not is_saved and isinstance(query.frame, Reduction):
+        query = replace(query, frame=empty_periods.within_data(query.frame, entries.values(), coverage))
     job = compiler.whole_job(query, entries)
-    if target is None or not isinstance(query.frame, Reduction):
+    if not is_saved or not isinstance(query.frame, Reduction):
         return Compiled(job, compiler.generations, None)
-    if spans := {stage: span for stage, span in compiler.spans.items() if span[0] < span[1]}:
+    if compiler.spans:
         # A further save may differ only in its times, so those must say where the data ends, and no `where`.
-        job = _Compiler(coverage, spans, is_saved=True).whole_job(query, entries)
+        job = _Compiler(coverage, compiler.spans, is_saved=True).whole_job(query, entries)
     return Compiled(job, compiler.generations, empty_periods.to_be_saved(query.frame, entries, coverage))
 
 
-def _entries(query: Query, coverage: limits.Coverage, target: SaveTarget | None) -> dict[str, Expression]:
+def named_entries(query: Query) -> dict[str, Expression]:
+    """By the names that they have in a job and in its result."""
     named: dict[str, Expression] = {}
     for name, entry in query.entries.items():
         named[unused(re.sub(r"[^\w.+@%()-]|^\W", "_", name), named)] = entry
-    if not isinstance(frame := query.frame, Reduction):
-        return named
-    entries = {name: empty_periods.without_gaps(entry, frame, coverage) for name, entry in named.items()}
-    for name, entry in named.items():
-        if target and (target.twinned is None or name in target.twinned):
-            # A 0 does not say whether its period had no cells, or only missing values.
-            if (twin := empty_periods.as_read(entry, frame, coverage, skips=True)) != entries[name]:
-                entries.setdefault(name + TWIN_SUFFIX, twin)
-    return entries
+    return named
 
 
 def entries_of(job: WrittenJob) -> dict[str, Expression]:
@@ -136,7 +127,7 @@ class _Compiler:
 
     def _variable_name(self, source: Source, content: str | Expression) -> str:
         if isinstance(content, str):
-            return content
+            return content + TWIN_SUFFIX * (isinstance(source, Stored) and content in source.twinned)
         assert isinstance(source, Stage)
         variables = self._variables[source]
         if content not in variables:
@@ -149,25 +140,32 @@ class _Compiler:
         if isinstance(frame, WrittenJob):
             return self._rewritten(frame, entries)
         entries = {name: rewrite(entry, self._masked_partner) for name, entry in entries.items()}
-        span = self._shortened.get(frame)
+        span, original = self._shortened.get(frame), frame
         frame, entries = self._parts.assign(frame, entries)
         if (frame.cells.start, frame.cells.end) != (None, None):
             self._readers.setdefault(frame.cells.source, frame.cells)
         levels = all_levels(*kept, *entries.values(), *(classes.of for classes in frame.classes))
-        pooled = [level for level in levels.values() if level not in kept]
-        formulas = Formulas(frame.cells.source, levels.values(), self._source_name, self._variable_name)
+        visited = self._visited(levels.values(), frame, entries.values())
+        pooled = [each for level, each in zip(levels.values(), visited, strict=True) if level not in kept]
+        formulas = Formulas(frame.cells.source, visited, self._source_name, self._variable_name)
+        skipping = [level for level in kept if levels[level.dimension] not in visited]
+        may_be_empty = bool(skipping) or self._may_be_empty(frame, entries.values())
+        entries = {name: empty_periods.with_gaps(each, may_be_empty=may_be_empty) for name, each in entries.items()}
         masks = shared_masks(entries.values())
         compute = {name: formulas.write(unmasked(counted_once(each, pooled), masks)) for name, each in entries.items()}
         masks += limits.earlier_selections(frame.cells.source, self._coverage)
         masks += self._within_data(frame.cells.source, entries.values(), frame.cells)
+        uses = [*entries.values(), *(classes.of for classes in frame.classes)]
+        read = limits.variables_read(frame.cells, *uses)
+        cells, before_start = self._from_origin(self._cells(frame, span, read), frame, original, uses)
+        masks += before_start
         where = formulas.write(reduce(partial(call, "and"), masks)) if masks else None
-        read = limits.variables_read(frame.cells, *entries.values(), *(classes.of for classes in frame.classes))
-        group = self._group(frame, kept, formulas)
+        group = self._group(frame, kept, skipping, formulas)
         return _without_empty(
             {
                 "from": self._source_name(frame.cells.source),
                 "join": formulas.joins(),
-                "time": limits.time_of(self._cells(frame, span, read), self._coverage, read),
+                "time": limits.time_of(cells, self._coverage, read),
                 "region": limits.region_of(frame, self._coverage),
                 "for_each": formulas.for_each,
                 "select": formulas.select(),
@@ -176,6 +174,38 @@ class _Compiler:
                 "compute": compute,
             }
         )
+
+    def _visited(self, levels: Collection[Level], frame: Reduction, formulas: Collection[Expression]) -> list[Level]:
+        """The loops, less the members of a cycle that do not occur, if those could change a value."""
+        if empty_periods.noticing(formulas) or empty_periods.has_totals(formulas):
+            return [cycles.occurring(level, frame, formulas, self._coverage) for level in levels]
+        return list(levels)
+
+    def _may_be_empty(self, frame: Reduction, formulas: Collection[Expression]) -> bool:
+        """Whether it has a count or sum, and a group in time without cells. A further save may have one."""
+        if not (frame.has_periods or frame.time in CYCLES) or not empty_periods.has_totals(formulas):
+            return False
+        return self._is_saved or not empty_periods.are_all_held(frame, formulas, self._coverage)
+
+    def _from_origin(
+        self, cells: Cells, frame: Reduction, original: Reduction, formulas: Collection[Expression]
+    ) -> tuple[Cells, list[Expression]]:
+        """A job counts multiples from its start. If that must move back, a condition leaves out what it passes."""
+        if not frame.has_multiples or not (length := limits.period_length(frame)):
+            return cells, []
+        if (edges := limits.period_edges(original, formulas, self._coverage)) is None or not len(edges):
+            return cells, []
+        start, end = limits.range_of(cells, self._coverage, limits.variables_read(cells, *formulas))
+        if (first := int(edges[0])) >= start:
+            return replace(cells, start=start + (first - start) % length, end=end, is_picked=False), []
+        moved = replace(cells, start=first, end=end, is_picked=False)
+        own, all_steps = (limits.steps_in(each, formulas, self._coverage) for each in (cells, moved))
+        assert own is not None and all_steps is not None
+        if self._is_saved and (own[0] != all_steps[0] or self._coverage.saved_origin(original) is not None):
+            edge = times.iso(first, frame.shape.calendar)
+            raise bad_job(f"The range starts inside a period. Give whole periods, counted from {edge}.")
+        earliest = Text(f'date("{times.iso(int(own[0]), frame.shape.calendar)}")')
+        return moved, [call(">=", Text("time"), earliest)] if own[0] != all_steps[0] else []
 
     def _within_data(self, source: Source, formulas: Collection[Expression], cells: Cells | None) -> list[Expression]:
         spans = empty_periods.noticed_spans(source, formulas, self._coverage)
@@ -187,10 +217,14 @@ class _Compiler:
     def _cells(self, frame: Reduction, span: tuple[int, int] | None, read: Collection[str]) -> Cells:
         """Those of a shortened stage. Its readers keep the range that they would inherit, which a save replaces."""
         may_inherit = frame.time != "step" or empty_periods.origin_of_steps(frame) in self._shortened
-        if not (self._shortened and frame.shape.has_time and may_inherit):
+        first, last = self._shortened.get(empty_periods.origin_of(frame.cells.source), (0, 1))
+        if not (first >= last or (self._shortened and frame.shape.has_time and may_inherit)):
             return frame.cells
         start, end = limits.range_of(frame.cells, self._coverage, read)
         first, last = span or (start, end)
+        if first >= last:
+            first, last = limits.period_long_before(start, frame)
+            return replace(frame.cells, start=first, end=last, is_picked=False)
         return replace(frame.cells, start=max(start, first), end=min(end, last), is_picked=False)
 
     def _masked_partner(self, node: Expression) -> Expression:
@@ -206,11 +240,14 @@ class _Compiler:
             node = call("if", condition, node, NULL)
         return node
 
-    def _group(self, reduction: Reduction, kept: tuple[Level, ...], formulas: Formulas) -> dict[str, Any]:
+    def _group(
+        self, reduction: Reduction, kept: tuple[Level, ...], skipping: Collection[Level], formulas: Formulas
+    ) -> dict[str, Any]:
         by: dict[str, Any] = {}
         for level in kept:
             loop = formulas.write(level)
-            by[level.dimension] = "each" if loop == level.dimension else {"of": loop, "values": members(level.values)}
+            is_each = loop == level.dimension and level not in skipping
+            by[level.dimension] = "each" if is_each else {"of": loop, "values": members(level.values)}
         for classes in reduction.classes:
             if classes.name in by:
                 raise bad_job(f"The result would have two dimensions called '{classes.name}'.")

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterator
 
 from trixel.query.empty_periods import noticing
-from trixel.query.expression import Aggregate, Expression, Variable, walk
+from trixel.query.expression import OR_ZERO, Aggregate, Call, Expression, Variable, walk
 from trixel.query.frames import Grid, Reduction, Stage
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
@@ -33,8 +33,9 @@ def _pools(frame: Reduction) -> bool:
 
 def _adds_counts(node: Expression) -> bool:
     match node:
-        case Aggregate(function="sum", arguments=[Variable(content=Aggregate() as content, join=None)]):
-            return content.function == "count"
+        case Aggregate(function="sum", arguments=[Variable(content=Expression() as content, join=None)]):
+            total = content.arguments[0] if isinstance(content, Call) and content.function == OR_ZERO else content
+            return isinstance(total, Aggregate) and (total.function == "count" or total is not content)
     return False
 
 

@@ -1,7 +1,7 @@
-"""A stage has every period of its range, and counts 0 in the empty ones. This makes it read as in xarray.
+"""A job has every period of its range, and counts 0 in the empty ones. This makes it read as in xarray.
 
-There, periods before the first cell and after the last do not exist, and the count of an empty one between is NaN.
-A saved stage reads alike, by its `SavedPeriods` and its variables' twins.
+There, periods before the first cell and after the last do not exist, and a count or sum of an empty one between is NaN.
+A saved stage reads alike, by its `SavedPeriods`.
 """
 
 from collections.abc import Collection, Mapping
@@ -9,121 +9,96 @@ from dataclasses import replace
 from functools import partial
 from typing import TypeAlias
 
+import numpy as np
+
 from trixel import times
-from trixel.query.area import Box
+from trixel.errors import bad_job
+from trixel.query import cycles
 from trixel.query.expression import (
+    HOLDS,
     NULL,
+    OR_ZERO,
     Aggregate,
-    Branch,
     Call,
     Expression,
-    Level,
     Number,
     Text,
     Variable,
     call,
-    open_levels,
     rewrite,
     variable,
     walk,
 )
-from trixel.query.frames import (
-    CYCLES,
-    SAME_CELL,
-    TWIN_SUFFIX,
-    Cells,
-    Grid,
-    Join,
-    Reduction,
-    SavedPeriods,
-    Source,
-    Stage,
-    Stored,
+from trixel.query.frames import CYCLES, SAME_CELL, Cells, Join, Reduction, SavedPeriods, Source, Stage, Stored
+from trixel.query.limits import (
+    Coverage,
+    Times,
+    box_of,
+    period_edges,
+    range_of,
+    stage_formulas,
+    steps_in,
+    variables_read,
 )
-from trixel.query.limits import Coverage, box_of, period_around, range_of, variables_read
 from trixel.query.written import WrittenJob
 
 _HAS_CELLS = call(">", Aggregate((Number(1),), "count"), Number(0))
 # Only `within_saved` has this one, whose stage must not read itself.
 _SAVED_CELLS = Aggregate((Text("1"),), "count")
 _ALWAYS = -(2**63), 2**63 - 1
-_TESTS = ("==", "!=", "<", "<=", ">", ">=", "and", "or", "not")
 
 # A stage's or a saved dataset's periods from the first to the last with stored cells.
 Spans: TypeAlias = dict[Reduction | Stored, tuple[int, int]]
 
 
-def without_gaps(node: Expression, frame: Reduction, coverage: Coverage, *, skips: bool = False) -> Expression:
-    """The same formula, with its stages' counts missing in empty periods, where a later reduction `skips` those.
-
-    Elsewhere they stay 0: xarray's NaN becomes false in a test and 0 in a sum, which a missing value here would not.
-    """
-    flags, driver = [skips] * len(node.children), frame.cells.source
-    is_of_cells = isinstance(driver, Stored) and not coverage.saved_periods(driver)
-    match node:
-        case Variable(content=content, join=join):
-            source = join.source if join else driver
-            if isinstance(content, str):
-                if isinstance(source, Stored) and content in source.twinned and (skips or not source.shape.has_time):
-                    return replace(node, content=content + TWIN_SUFFIX)
-            elif isinstance(source, Stage) and isinstance(stage := source.reduction, Reduction):
-                return replace(node, content=as_read(content, stage, coverage, skips=skips))
-        case Aggregate(function=function):
-            pools = skips or frame.time != "step" or function == "count"
-            flag = pools and not (is_of_cells or _adds_aggregates(node, driver, coverage))
-            parts = tuple(without_gaps(each, frame, coverage, skips=flag) for each in node.arguments)
-            node = replace(node, arguments=parts)
-            has_gaps = frame.time not in (None, "step", *CYCLES) and _is_by_time_alone(frame)
-            is_absent = skips and has_gaps and function == "count" and isinstance(driver, Stored)
-            return call("if", _HAS_CELLS, node, NULL) if is_absent else node
-        case Call() if is_of_cells and _is_missing(node):
-            flags = [False] * len(flags)
-        case Call(function="missing"):
-            flags = [True]
-        case Call(function="if"):
-            flags[0] = False
-        case Call(function=function) if function in _TESTS:
-            flags = [False] * len(flags)
-    flagged = zip(node.children, flags, strict=True)
-    parts = tuple(without_gaps(each, frame, coverage, skips=flag) for each, flag in flagged)
-    return replace(node, arguments=parts) if isinstance(node, Branch) else node
+def has_totals(formulas: Collection[Expression]) -> bool:
+    return any(isinstance(node, Call) and node.function == OR_ZERO for node in walk(*formulas))
 
 
-def as_read(entry: Expression, stage: Reduction, coverage: Coverage, *, skips: bool) -> Expression:
-    """A stage's own formula, for a reader that `skips` empty periods or does not."""
-    entry = without_gaps(entry, stage, coverage, skips=skips)
-    is_absent = stage.time in CYCLES and _is_by_time_alone(stage) and not _is_missing(entry)
-    if is_absent:
-        return call("if", _HAS_CELLS, entry, NULL)
-    for level in () if stage.time or _is_missing(entry) else open_levels(entry).values():
-        if has_cells := _cycle_has_cells(stage, level):
-            return call("if", has_cells, entry, NULL)
-    return entry
+def with_gaps(entry: Expression, *, may_be_empty: bool) -> Expression:
+    """The same formula, with its counts and sums missing in groups without cells."""
+
+    def guarded(node: Expression) -> Expression:
+        if not (isinstance(node, Call) and node.function == OR_ZERO):
+            return node
+        (total,) = node.arguments
+        node = total if isinstance(total, Aggregate) and total.function == "count" else node
+        return call("if", _HAS_CELLS, node, NULL) if may_be_empty else node
+
+    return rewrite(entry, guarded)
 
 
-def _cycle_has_cells(stage: Reduction, level: Level) -> Expression | None:
-    """The stage's formula for that, if it is by this cycle alone, or has kept the dimension from a stage that is."""
-    if stage.time:
-        return _HAS_CELLS if stage.time == level.dimension in CYCLES and _is_by_time_alone(stage) else None
-    source = stage.cells.source
-    if not (isinstance(source, Stage) and isinstance(earlier := source.reduction, Reduction)):
-        return None
-    if any(each.dimension != level.dimension for each in earlier.levels(())):
-        return None
-    own = _cycle_has_cells(earlier, level)
-    return own and call(">", Aggregate((variable(own, [level]),), "max", pooled=frozenset()), Number(0))
+def are_all_held(frame: Reduction, formulas: Collection[Expression], coverage: Coverage) -> bool:
+    """Whether every group in time surely has cells. A job that need not count them can skip those that are masked."""
+    if frame.cells.source.shape.is_swath or frame.classes:
+        return False
+    if frame.time in CYCLES:
+        level = frame.levels(())[0]
+        return cycles.occurring(level, frame, formulas, coverage) == level
+    steps, edges = steps_in(frame.cells, formulas, coverage), period_edges(frame, formulas, coverage)
+    return (
+        steps is not None and edges is not None and len(np.unique(edges.searchsorted(steps, "right"))) == len(edges) - 1
+    )
 
 
-def _adds_aggregates(node: Aggregate, driver: Source, coverage: Coverage) -> bool:
-    match node:
-        case Aggregate(function="sum", arguments=[Variable(content=content, join=join)]):
-            periods = _saved(join.source if join else driver, coverage)
-            return content in periods.aggregates if periods else isinstance(content, Aggregate)
-    return False
+def within_data(frame: Reduction, formulas: Collection[Expression], coverage: Coverage) -> Reduction:
+    """The same reduction, without the periods before its first cell and after its last."""
+    origin = origin_of_steps(frame)
+    if not frame.shape.has_time or (isinstance(origin, Reduction) and not origin.is_by_time_alone):
+        return frame
+    for first, last in _spans(Stage(frame), [variable(each, ()) for each in formulas], coverage).values():
+        start, end = range_of(frame.cells, coverage, variables_read(frame.cells, *formulas))
+        if max(start, first) < min(end, last):
+            return replace(
+                frame, cells=replace(frame.cells, start=max(start, first), end=min(end, last), is_picked=False)
+            )
+    return frame
 
 
-def _saved(source: Source, coverage: Coverage) -> SavedPeriods | None:
-    return coverage.saved_periods(source) if isinstance(source, Stored) else None
+def origin_of(source: Source) -> Reduction | Stored:
+    """What gives a source its steps, if that is no written job."""
+    origin = source if isinstance(source, Stored) else origin_of_steps(source.reduction)
+    return Stored("", origin.shape) if isinstance(origin, WrittenJob) else origin
 
 
 def origin_of_steps(frame: Reduction | WrittenJob) -> Reduction | WrittenJob | Stored:
@@ -144,19 +119,49 @@ def to_be_saved(frame: Reduction, entries: Mapping[str, Expression], coverage: C
     return SavedPeriods(
         next(iter(spans.values()), _ALWAYS),
         frozenset(name for name, entry in entries.items() if not _is_missing(entry)),
-        frozenset(name for name, entry in entries.items() if isinstance(entry, Aggregate)),
+        _runs(origin, frame, entries.values(), coverage),
     )
 
 
-def _is_by_time_alone(stage: Reduction) -> bool:
-    """Only such groups are xarray's: an empty box, region or class counts 0."""
-    keeps_space = not stage.regrid and stage.space in (None, Grid(stage.cells.source))
-    return keeps_space and all(classes.name in CYCLES for classes in stage.classes)
+def _runs(
+    origin: Reduction | WrittenJob | Stored, frame: Reduction, formulas: Collection[Expression], coverage: Coverage
+) -> tuple[tuple[int, int], ...] | None:
+    if isinstance(origin, Stored):
+        return periods.runs if (periods := coverage.saved_periods(origin)) else None
+    while frame != origin:
+        assert isinstance(frame.cells.source, Stage) and isinstance(frame.cells.source.reduction, Reduction)
+        frame, formulas = frame.cells.source.reduction, stage_formulas(formulas)
+    edges, held = period_edges(frame, formulas, coverage), _held_periods(frame, formulas, coverage)
+    if edges is None or held is None:
+        return None
+    changes = edges[np.flatnonzero(np.diff(np.isin(edges, held), prepend=False))].tolist()
+    return tuple(zip(changes[::2], changes[1::2], strict=True))
+
+
+def _held_periods(frame: Reduction, formulas: Collection[Expression], coverage: Coverage) -> Times | None:
+    """The starts of those of its periods, or the times of those of its steps, that stored cells fall in."""
+    cells, source = frame.cells, frame.cells.source
+    if (steps := steps_in(cells, formulas, coverage)) is None or not len(steps):
+        return steps
+    edges = period_edges(frame, formulas, coverage) if frame.has_periods else None
+    if isinstance(source, Stage):
+        assert isinstance(source.reduction, Reduction)
+        if (held := _held_periods(source.reduction, stage_formulas(formulas), coverage)) is None:
+            return None
+        steps = np.intersect1d(steps, held)
+    elif source.shape.is_swath and edges is not None:
+        box = box_of(source, cells.area, coverage)
+        return edges[np.flatnonzero(coverage.counts(source, int(edges[0]), int(steps[-1]) + 1, box, str(frame.time)))]
+    elif periods := coverage.saved_periods(source):
+        if periods.runs is None:
+            return None
+        steps = steps[np.ravel(periods.runs).searchsorted(steps, "right") % 2 == 1]
+    return steps if edges is None else edges[np.unique(edges.searchsorted(steps, "right")) - 1]
 
 
 def noticed_spans(source: Source, formulas: Collection[Expression], coverage: Coverage) -> Spans:
     """That of the stage which gives the source its periods, if it has any beyond, and these formulas would notice."""
-    if periods := _saved(source, coverage):
+    if isinstance(source, Stored) and (periods := coverage.saved_periods(source)):
         formulas = [rewrite(each, partial(_beyond_the_data, periods)) for each in formulas if each != _SAVED_CELLS]
     return _spans(source, formulas, coverage) if source.shape.has_time and noticing(formulas) else {}
 
@@ -200,10 +205,10 @@ def _is_missing(node: Expression) -> bool:
             return not (join or isinstance(content, str)) and _is_missing(content)
         case Aggregate(function=function):
             return function != "count"
-        case Call(function="missing"):
+        case Call(function=function) if function in ("missing", HOLDS, OR_ZERO):
             return False
         case Call(function="if", arguments=[condition, *values]):
-            return condition == _HAS_CELLS or _is_missing(condition) or all(_is_missing(each) for each in values)
+            return _is_missing(condition) or all(_is_missing(each) for each in values)
         case Call(function="and" | "or"):
             return all(_is_missing(each) for each in node.children)
     return node == NULL or any(_is_missing(each) for each in node.children)
@@ -211,49 +216,20 @@ def _is_missing(node: Expression) -> bool:
 
 def _spans(source: Source, formulas: Collection[Expression], coverage: Coverage) -> Spans:
     if isinstance(source, Stored) and (periods := coverage.saved_periods(source)):
+        if not periods.is_sure:
+            raise bad_job(
+                f"It is not known where the data of '{source.name}' begins and ends, since its first or last periods"
+                " were saved again without any. Save its whole range again."
+            )
         return {source: periods.span}
     if not (isinstance(source, Stage) and isinstance(stage := source.reduction, Reduction)):
         return {}
-    own = _stage_formulas(formulas)
+    own = stage_formulas(formulas)
     if stage.time == "step":
         return _spans(stage.cells.source, own, coverage)
-    if (held := _held_times(source, formulas, coverage)) is None:
+    if (edges := period_edges(stage, own, coverage)) is None:
         return {}
     start, end = range_of(stage.cells, coverage, variables_read(stage.cells, *own))
     # Whole periods, since the times of a job that joins the stage may lie anywhere in them.
-    first, last = (_next_start(edge, stage, start) for edge in held)
+    first, last = (int(edges[0]), int(edges[-1])) if len(edges) else (end, start)
     return {stage: (first, last)} if first > start or last < end else {}
-
-
-def _next_start(time: int, stage: Reduction, origin: int) -> int:
-    """Of the stage's first period that does not begin before a time."""
-    if stage.time and stage.time[0].isdigit():
-        return time + (origin - time) % times.duration_millis(stage.time)
-    return period_around(time - 1, stage)[1]
-
-
-def _stage_formulas(formulas: Collection[Expression]) -> list[Expression]:
-    variables = (node for node in walk(*formulas) if isinstance(node, Variable) and not node.join)
-    return [each.content for each in variables if not isinstance(each.content, str)]
-
-
-def _held_times(source: Source, formulas: Collection[Expression], coverage: Coverage) -> tuple[int, int] | None:
-    """They take in the source's steps from the first to the last that stored cells fall in."""
-    if isinstance(source, Stored):
-        read, periods = variables_read(Cells(source), *formulas), coverage.saved_periods(source)
-        return coverage.times_within(source, read, *periods.span, Box()) if periods else coverage.times(source, read)
-    if isinstance(stage := source.reduction, WrittenJob):
-        return None
-    cells, own = stage.cells, _stage_formulas(formulas)
-    if (held := _held_times(cells.source, own, coverage)) is None:
-        return None
-    read = variables_read(cells, *own)
-    start, end = range_of(cells, coverage, read)
-    if isinstance(cells.source, Stored):
-        box = box_of(cells.source, cells.area, coverage) if cells.source.shape.is_swath else Box()
-        if box != Box() or any(held[0] < edge < held[1] for edge in (start, end)):
-            start, end = coverage.times_within(cells.source, read, start, end, box)
-    held = max(held[0], start), min(held[1], end)
-    if stage.time and stage.time[0].isdigit():
-        return held[0] - times.duration_millis(stage.time) + times.SECOND, held[1]
-    return period_around(held[0], stage)[0], held[1]

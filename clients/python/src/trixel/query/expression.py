@@ -96,6 +96,8 @@ class Aggregate(Branch):
 
 
 NULL = Text("null")
+# Two functions that a job lacks. Each is its argument, or 0 where that is missing: of a test, and of a count or sum.
+HOLDS, OR_ZERO = "holds", "or_zero"
 
 
 def number(value: float) -> Expression:

@@ -8,8 +8,11 @@ from itertools import chain, count
 from typing import Any
 
 from trixel.errors import bad_job
+from trixel.query import logic
 from trixel.query.expression import (
+    HOLDS,
     NULL,
+    OR_ZERO,
     Aggregate,
     Call,
     Expression,
@@ -26,7 +29,7 @@ from trixel.query.frames import SAME_CELL, Join, Source
 
 _COMPARISON, _SIGN, _ATOM = 4, 7, 8
 _PRECEDENCE = {"or": 1, "and": 2, "not": 3, "+": 5, "-": 5, "*": 6, "/": 6, "negative": _SIGN}
-_PRECEDENCE |= dict.fromkeys(("==", "!=", "<", "<=", ">", ">="), _COMPARISON)
+_PRECEDENCE |= dict.fromkeys(logic.COMPARISONS, _COMPARISON)
 _PREFIXES = {"not": "not ", "negative": "-"}
 _RESERVED = {
     *"lat lon time year month day hour minute day_of_year day_of_365 days_in_month null weight date".split(),
@@ -63,7 +66,7 @@ def _masks(node: Expression) -> list[Expression]:
     if isinstance(node, Call) and node.function == "if":
         condition, value, other = node.arguments
         return [*_masks(value), condition] if other == NULL else []
-    if isinstance(node, Call) and node.function in ("and", "or", "missing"):
+    if isinstance(node, Call) and node.function in ("and", "or", "missing", HOLDS):
         return []
     return [mask for child in node.children for mask in _masks(child)]
 
@@ -164,6 +167,8 @@ class Formulas:
                 return self._loops[dimension], _ATOM
             case Variable():
                 return self._variable(node), _ATOM
+            case Call(function=function) if function in (HOLDS, OR_ZERO):
+                return self._written(logic.spelled_out(node))
             case Call(function=sign, arguments=[operand]) if sign in _PREFIXES:
                 return _PREFIXES[sign] + self.write(operand, _PRECEDENCE[sign]), _PRECEDENCE[sign]
             case Call(function=sign, arguments=[left, right]) if sign in _PRECEDENCE:

@@ -44,7 +44,10 @@ def public_name(dimension: str) -> str:
 
 
 class Shape(NamedTuple):
-    """`space` is those of `lat` and `lon` that it has. `axes` is None unless they are rectilinear, and known."""
+    """`space` is those of `lat` and `lon` that it has. `axes` is None unless they are rectilinear, and known.
+
+    The file labelled its longitudes eastward from `first_longitude`, if that is known.
+    """
 
     calendar: str
     has_time: bool
@@ -52,18 +55,21 @@ class Shape(NamedTuple):
     axes: Axes | None = None
     is_swath: bool = False
     is_curvilinear: bool = False
+    first_longitude: int | None = None
 
 
 class SavedPeriods(NamedTuple):
     """What a stage's formulas would tell of the periods that were saved from it.
 
     `span` runs from the first to the last with cells. Only the variables in `filled` may have values in the others.
-    Those in `aggregates` are each one aggregate, with no arithmetic around it.
+    `runs` has the stretches of those with cells, or is None if they are not known.
+    Unless it `is_sure`, there may be empty ones at an end of the span.
     """
 
     span: tuple[int, int]
     filled: frozenset[str]
-    aggregates: frozenset[str]
+    runs: tuple[tuple[int, int], ...] | None = None
+    is_sure: bool = True
 
 
 @dataclass(frozen=True)
@@ -71,7 +77,8 @@ class Stored:
     """A dataset. It has a `box` if that is the same at every snapshot, as a rectilinear grid's is.
 
     `generation` tells it from other datasets that have had its name.
-    Each saved variable in `twinned` has a twin, named with `TWIN_SUFFIX`, that is missing in periods without cells.
+    Each saved variable in `twinned` is read from its twin, named with `TWIN_SUFFIX`, which is missing in periods
+    without cells. Release 0.3.0 saved counts so.
     """
 
     name: str
@@ -119,6 +126,9 @@ class Cells:
 
     If it `is_picked`, its start is the stamp of one step. A job may take that step as earlier, which only the catalog
     can tell, so the limits of its other selections are kept apart, as `picked_from`.
+
+    `dropped` has each of time, `lat` and `lon` that a single label has selected, with that label. It is no dimension of
+    the values any more, so every reduction pools it.
     """
 
     source: Source
@@ -127,6 +137,7 @@ class Cells:
     area: Area = Area()
     is_picked: bool = False
     picked_from: tuple[int | None, int | None] = field(compare=False, default=(None, None))
+    dropped: frozenset[tuple[str, int]] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -181,10 +192,25 @@ class Reduction:
         shape = Shape(self.cells.source.shape.calendar, self.time is not None and self.time not in CYCLES, ())
         if isinstance(self.space, Grid):
             grid = self.space.source.shape
-            shape = shape._replace(space=grid.space, axes=grid.axes, is_curvilinear=grid.is_curvilinear)
+            shape = grid._replace(calendar=shape.calendar, has_time=shape.has_time, is_swath=False)
         elif isinstance(self.space, Degrees):
             shape = shape._replace(space=MAP, axes=self.space.axes())
         return shape._replace(space=(self.keep,)) if self.keep else shape
+
+    @property
+    def is_by_time_alone(self) -> bool:
+        """Whether xarray has these groups too. It has no boxes, regions or classes."""
+        keeps_space = not self.regrid and self.space in (None, Grid(self.cells.source))
+        return keeps_space and all(classes.name in CYCLES for classes in self.classes)
+
+    @property
+    def has_periods(self) -> bool:
+        return self.time not in (None, "step", *CYCLES)
+
+    @property
+    def has_multiples(self) -> bool:
+        """Whether its periods, such as those of 5 days, count from an origin."""
+        return bool(self.time and self.time[0].isdigit())
 
     def levels(self, kept: tuple[Level, ...]) -> tuple[Level, ...]:
         """Its further dimensions as a stage, in the order of its result."""

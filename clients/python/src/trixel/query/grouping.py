@@ -7,7 +7,7 @@ from types import EllipsisType
 from typing import TypeAlias
 
 from trixel.errors import bad_job
-from trixel.query.expression import Aggregate, Expression, Text, all_levels, call, rewrite
+from trixel.query.expression import OR_ZERO, Aggregate, Call, Expression, Text, all_levels, call, rewrite
 from trixel.query.frames import MAP, Cells, Classes, Cycle, Degrees, Grid, Reduction, Space, Stage, public_name
 from trixel.query.model import Pooling, Query
 from trixel.query.selection import check_dimensions
@@ -57,11 +57,14 @@ def pooling_of(cells: Cells, operands: Sequence[Query], keys: Keys | None, dim: 
             raise bad_job("The entries of agg share its cells, groups and dim. Their functions cannot have their own.")
         return given
     known = [name for operand in operands for name in operand.dimensions()]
+    known += (dropped := dict(cells.dropped))
     known += map(public_name, all_levels(*(classes.of for classes in (keys or Keys()).classes)))
     check_dimensions(named or (), dict.fromkeys(known))
     if keys is None or dim is ...:
-        return Pooling(_reduction(cells, keys or Keys(), set(known if named is None else named), frozenset()), named)
-    pooled = {*(named or ()), *keys.replaced(), *(("time", *MAP) if cells.source.shape.is_swath else ())}
+        return Pooling(
+            _reduction(cells, keys or Keys(), {*(known if named is None else named), *dropped}, frozenset()), named
+        )
+    pooled = {*(named or ()), *dropped, *keys.replaced(), *(("time", *MAP) if cells.source.shape.is_swath else ())}
     return Pooling(_reduction(cells, keys, pooled, named or frozenset()), frozenset(pooled))
 
 
@@ -95,6 +98,9 @@ def reduced(pooling: Pooling, entries: Mapping[str, Expression]) -> Query:
     classed = all_levels(*(classes.of for classes in pooling.reduction.classes))
 
     def pool(node: Expression) -> Expression:
+        if isinstance(node, Call) and node.function == OR_ZERO and not pooling.reduction.is_by_time_alone:
+            # A box, region or class without values has no sum.
+            return node.arguments[0]
         if not isinstance(node, Aggregate):
             return node
         # A value is visited at each level of its classes, even if it has no such levels itself.
@@ -118,5 +124,11 @@ def as_reduction(query: Query) -> Query:
             "These values are not reduced, and cells stay on the nodes. Reduce them, as in x.mean('time')."
             " To check a grid's cells, ask for x.resample(time='step').max()."
         )
+    return in_own_dimensions(query)
+
+
+def in_own_dimensions(query: Query) -> Query:
+    """Values on cells as a reduction, in which each is a group of its own."""
+    assert isinstance(query.frame, Cells)
     entries = query.map(lambda entry: Aggregate((entry,), "max")).entries
-    return reduced(pooling_of(query.frame, [replace(query, pooling=None)], None, ()), entries)
+    return reduced(pooling_of(query.frame, [replace(query, pooling=None)], None, query.lacking()), entries)

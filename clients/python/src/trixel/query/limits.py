@@ -5,6 +5,9 @@ from dataclasses import replace
 from functools import cache
 from typing import Protocol, TypeAlias
 
+import numpy as np
+from numpy.typing import NDArray
+
 from trixel import times
 from trixel.errors import bad_job
 from trixel.query.area import HALF_TURN, MICRO, TURN, Area, Box, wrapped
@@ -14,6 +17,9 @@ from trixel.query.regions import Regions
 from trixel.query.written import WrittenJob
 
 Limits: TypeAlias = tuple[int | None, int | None]
+Times: TypeAlias = NDArray[np.int64]
+
+_LONG_AGO = 100
 
 
 class Coverage(Protocol):
@@ -21,8 +27,17 @@ class Coverage(Protocol):
 
     def times(self, dataset: Stored, read: Collection[str]) -> tuple[int, int] | None: ...
 
-    def times_within(self, dataset: Stored, read: Collection[str], start: int, end: int, box: Box) -> tuple[int, int]:
-        """The shortest range with all of a dataset's cells in this one. If there are none, it ends before it starts."""
+    def steps(self, grid: Stored, read: Collection[str]) -> Times:
+        """The times by which a job that reads those variables selects its steps."""
+
+    def extremes(self, swath: Stored, start: int, end: int, box: Box) -> list[int]:
+        """The times of its first and last cell in a range and a box, if it has any there."""
+
+    def counts(self, swath: Stored, start: int, end: int, box: Box, by: str) -> NDArray[np.float64]:
+        """Its cells in each group of a job's `group.time`."""
+
+    def saved_origin(self, reduction: Reduction) -> int | None:
+        """Where the first save's periods begin, if the job is a further save of these."""
 
     def box(self, dataset: Stored) -> Box | None: ...
 
@@ -45,6 +60,12 @@ def variables_read(cells: Cells, *formulas: Expression) -> list[str]:
     own = [each for each in variables if not each.join]
     own = own or [each for each in variables if each.join and each.join.source == cells.source]
     return [each.content for each in own if isinstance(each.content, str)]
+
+
+def stage_formulas(formulas: Collection[Expression]) -> list[Expression]:
+    """Those of the driving stage that these read."""
+    variables = (node for node in walk(*formulas) if isinstance(node, Variable) and not node.join)
+    return [each.content for each in variables if not isinstance(each.content, str)]
 
 
 def time_of(cells: Cells, coverage: Coverage, read: Collection[str]) -> list[str] | None:
@@ -100,7 +121,61 @@ def _covered_times(source: Source, coverage: Coverage, read: Collection[str]) ->
         raise bad_job("Give both ends of a slice of the times of store.query.")
     start, end = range_of(source.reduction.cells, coverage)
     # A stage's first step is the start of its first period.
-    return period_around(start, source.reduction)[0], end
+    edges = period_edges(source.reduction, (), coverage) if source.reduction.has_multiples else None
+    return int(np.min(() if edges is None else edges, initial=period_around(start, source.reduction)[0])), end
+
+
+def steps_in(cells: Cells, formulas: Collection[Expression], coverage: Coverage) -> Times | None:
+    """The selected times that xarray would have; of a swath, only the first and last. None behind a written job."""
+    source, read = cells.source, variables_read(cells, *formulas)
+    if isinstance(source, Stage):
+        if isinstance(stage := source.reduction, WrittenJob):
+            return None
+        own = stage_formulas(formulas)
+        steps = period_edges(stage, own, coverage) if stage.has_periods else steps_in(stage.cells, own, coverage)
+        if steps is None:
+            return None
+        steps = steps[:-1] if stage.has_periods else steps
+    elif source.shape.is_swath:
+        return _extremes(cells, source, coverage)
+    else:
+        steps = coverage.steps(source, read)
+        steps = _between(steps, *periods.span) if (periods := coverage.saved_periods(source)) else steps
+    return _between(steps, *range_of(cells, coverage, read))
+
+
+def _between(steps: Times, start: int, end: int) -> Times:
+    return steps[(start <= steps) & (steps < end)]
+
+
+def _extremes(cells: Cells, swath: Stored, coverage: Coverage) -> Times:
+    (start, end), box = range_of(cells, coverage), box_of(swath, cells.area, coverage)
+    if (held := coverage.times(swath, ())) is None or held[1] <= start or end <= held[0]:
+        return np.empty(0, np.int64)
+    is_whole = box == Box() and start <= held[0] and held[1] <= end
+    return np.array([held[0], held[1] - 1] if is_whole else coverage.extremes(swath, start, end, box), np.int64)
+
+
+def period_length(reduction: Reduction) -> int | None:
+    """None unless all its periods are as long."""
+    if reduction.has_multiples:
+        return times.duration_millis(str(reduction.time))
+    return {"day": times.DAY, "hour": times.HOUR}.get(str(reduction.time))
+
+
+def period_edges(reduction: Reduction, formulas: Collection[Expression], coverage: Coverage) -> Times | None:
+    """Of xarray's periods, which run from the first step's to the last's. Multiples count from the first's midnight."""
+    if (steps := steps_in(reduction.cells, formulas, coverage)) is None or not len(steps):
+        return steps
+    first, last = int(steps[0]), int(steps[-1])
+    if length := period_length(reduction):
+        origin = coverage.saved_origin(reduction) if reduction.has_multiples else None
+        first -= (first - (_midnight(first) if origin is None else origin)) % length
+        return np.arange(first, last + length + 1, length)
+    edges = list(period_around(first, reduction))
+    while edges[-1] <= last:
+        edges.append(period_around(edges[-1], reduction)[1])
+    return np.array(edges)
 
 
 def period_around(time: int, reduction: Reduction) -> tuple[int, int]:
@@ -113,6 +188,15 @@ def period_around(time: int, reduction: Reduction) -> tuple[int, int]:
         return times.month_start(date.year, first, calendar), times.month_start(date.year, first + count, calendar)
     length = {"day": times.DAY, "hour": times.HOUR}.get(period or "", 1)
     return time - time % length, time - time % length + length
+
+
+def period_long_before(start: int, reduction: Reduction) -> tuple[int, int]:
+    """A range cannot be empty. A stage that is to have no periods gets this one, which no reader selects."""
+    time = times.month_start(_LONG_AGO, 1, reduction.shape.calendar)
+    if length := period_length(reduction):
+        time -= (time - start) % length if reduction.has_multiples else 0
+        return time, time + length
+    return period_around(time, reduction)
 
 
 def in_whole_periods(stage: Reduction, reader: Cells, coverage: Coverage) -> Reduction:

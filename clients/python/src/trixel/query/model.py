@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple, Self
 
 from trixel.errors import bad_job
-from trixel.query.expression import Expression, Level, all_levels, open_levels, variable
-from trixel.query.frames import Cells, Reduction, Shape, Stage, Trixels, public_name
+from trixel.query.expression import NULL, Expression, Level, Text, Variable, all_levels, open_levels, variable, walk
+from trixel.query.frames import MAP, Cells, Reduction, Shape, Stage, Trixels, public_name
 from trixel.query.written import WrittenJob
 
 
@@ -40,7 +40,20 @@ class Query:
 
     def dimensions(self) -> tuple[str, ...]:
         by_trixel = isinstance(self.frame, Reduction) and isinstance(self.frame.space, Trixels)
-        return (*["time"] * self.shape.has_time, *self.levels(), *self.shape.space, *["trixel"] * by_trixel)
+        names = (*["time"] * self.shape.has_time, *self.levels(), *self.shape.space, *["trixel"] * by_trixel)
+        return tuple(name for name in names if name not in self.dropped())
+
+    def dropped(self) -> dict[str, int]:
+        return dict(self.frame.dropped) if isinstance(self.frame, Cells) else {}
+
+    def lacking(self) -> set[str]:
+        """The dimensions of a grid that a formula of its coordinates alone, such as `cos(lat)`, does not have."""
+        nodes = list(walk(*self.entries.values()))
+        if not isinstance(self.frame, Cells) or self.shape.is_swath or any(isinstance(n, Variable) for n in nodes):
+            return set()
+        fields = {node.text for node in nodes if isinstance(node, Text) and node != NULL}
+        had = {name if name in MAP else "time" for name in fields}
+        return {*self.dimensions()} - had - ({*MAP} if self.shape.is_curvilinear and had & {*MAP} else set())
 
     def map(self, change: Callable[[Expression], Expression]) -> Self:
         return replace(self, entries={name: change(entry) for name, entry in self.entries.items()})

@@ -11,10 +11,11 @@ import pandas as pd
 
 from trixel import times
 from trixel.errors import bad_job
+from trixel.query import limits, longitudes
 from trixel.query.area import MICRO, wrapped
 from trixel.query.expression import Expression, Level, Number, substitute
-from trixel.query.frames import Cells, Shape, public_name
-from trixel.query.limits import shared_times
+from trixel.query.frames import Cells, Shape, Stored, public_name
+from trixel.query.limits import Coverage, shared_times
 from trixel.query.model import Query
 
 
@@ -23,19 +24,42 @@ def check_dimensions(names: Iterable[str], known: Iterable[str]) -> None:
         raise bad_job(f"There is no dimension {unknown[0]!r}. There are: {', '.join(known) or 'none'}.")
 
 
-def select(query: Query, labels: Mapping[str, Any]) -> Query:
-    check_dimensions(labels, query.dimensions())
+def select(query: Query, labels: Mapping[str, Any], coverage: Coverage) -> Query:
+    check_dimensions(labels, [*query.dimensions(), *query.dropped()])
     for name, label in labels.items():
         cells, query = query.on_cells()
         if name == "time":
-            query = replace(query, frame=_select_times(cells, *_limits(name, label)))
+            selected = _select_times(cells, *_limits(name, label))
+            single = None if isinstance(label, slice) else _single_time(cells, _unwrapped(label), coverage)
         elif name in ("lat", "lon"):
             low, high = (None if end is None else _microdegrees(name, end, query.shape) for end in _limits(name, label))
-            area = cells.area.with_latitudes(low, high) if name == "lat" else cells.area.with_longitudes(low, high)
-            query = replace(query, frame=replace(cells, area=area))
+            if name == "lat":
+                selected = replace(cells, area=cells.area.with_latitudes(low, high))
+            else:
+                ends = longitudes.completed(cells, low, high, coverage)
+                selected = replace(cells, area=cells.area.with_longitudes(*ends))
+            single = None if isinstance(label, slice) or query.shape.is_curvilinear else low
         else:
             query = _select_levels(query, query.levels()[name], label)
+            continue
+        if single is not None and not query.shape.is_swath and name not in query.dropped():
+            selected = replace(selected, dropped=cells.dropped | {(name, single)})
+        query = replace(query, frame=selected)
     return query
+
+
+def _single_time(cells: Cells, label: Any, coverage: Coverage) -> int | None:
+    """The time of the one step that a label names. As in pandas, text is a slice if any step has a finer time."""
+    shape = cells.source.shape
+    start, end = times.period_of(label, shape.calendar)
+    if not isinstance(label, str):
+        return start if end == start + 1 else None
+    if shape.is_swath or shape.calendar != times.STANDARD or end - start > times.DAY:
+        return None
+    if isinstance(cells.source, Stored) and not len(coverage.steps(cells.source, ())):
+        return None
+    steps = limits.steps_in(cells, (), coverage)
+    return None if steps is None or (steps % (end - start)).any() else start
 
 
 def _unwrapped(label: Any) -> Any:

@@ -1,0 +1,74 @@
+"""What xarray's result has, and a job's cannot: cycles with gaps, variables of unlike dimensions, and single labels."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+import xarray as xr
+
+from trixel import times
+from trixel.query import cycles
+from trixel.query.area import MICRO
+from trixel.query.compiler import named_entries
+from trixel.query.expression import Level, all_levels
+from trixel.query.frames import Cells, Reduction, Stage, public_name
+from trixel.query.grouping import as_reduction
+from trixel.query.limits import Coverage
+from trixel.query.model import Query
+
+
+class Finish(NamedTuple):
+    """`members` are those of each cycle that occur, and `lacking` the dimensions that each variable does not have."""
+
+    members: dict[str, list[float]]
+    lacking: dict[str, list[str]]
+    scalars: dict[str, Any]
+
+    def applied(self, result: xr.Dataset) -> xr.Dataset:
+        result = result.sel({name: each for name, each in self.members.items() if name in result.dims})
+        for name, dimensions in self.lacking.items():
+            result[name] = result[name].isel(dict.fromkeys(dimensions, 0), drop=True)
+        return result.assign_coords({name: each for name, each in self.scalars.items() if name not in result.variables})
+
+
+def finish_of(query: Query, coverage: Coverage) -> Finish:
+    query = as_reduction(query)
+    if not isinstance(frame := query.frame, Reduction):
+        return Finish({}, {}, {})
+    levels, classed = levels_of(query, coverage), all_levels(*(classes.of for classes in frame.classes))
+    members = {name: list(level.values) for name, level in levels.items() if level != query.levels()[name]}
+    lacking = {
+        name: names
+        for name, entry in named_entries(query).items()
+        if (
+            names := [
+                public_name(each.dimension)
+                for each in query.kept()
+                if each.dimension not in all_levels(entry) | classed
+            ]
+        )
+    }
+    return Finish(members, lacking, _single_labels(frame))
+
+
+def levels_of(query: Query, coverage: Coverage) -> dict[str, Level]:
+    """Its further dimensions, in which a cycle has only the members that occur."""
+    levels, frame = query.levels(), query.frame
+    if isinstance(frame, Cells) and isinstance(frame.source, Stage):
+        query = as_reduction(query)
+        frame = query.frame
+    if not isinstance(frame, Reduction):
+        return levels
+    return {name: cycles.occurring(level, frame, query.entries.values(), coverage) for name, level in levels.items()}
+
+
+def _single_labels(frame: Reduction) -> dict[str, Any]:
+    source, calendar = frame.cells.source, frame.shape.calendar
+    found = {}
+    if isinstance(source, Stage) and isinstance(source.reduction, Reduction):
+        found = _single_labels(source.reduction)
+    for name, label in frame.cells.dropped:
+        if name != "time":
+            found[name] = label / MICRO
+        else:
+            found[name] = np.datetime64(label, "ms") if calendar == times.STANDARD else times.date_of(label, calendar)
+    return found

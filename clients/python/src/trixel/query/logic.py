@@ -1,0 +1,123 @@
+"""numpy's tests and truth values, in a job's formulas.
+
+A job's test of a missing value is missing, as in SQL. numpy's is false, but for `!=`, and NaN itself is true.
+"""
+
+from functools import partial, reduce
+
+from trixel.errors import bad_job
+from trixel.query.expression import (
+    HOLDS,
+    NULL,
+    OR_ZERO,
+    Aggregate,
+    Call,
+    Expression,
+    Number,
+    Text,
+    Variable,
+    call,
+)
+
+COMPARISONS = ("==", "!=", "<", "<=", ">", ">=")
+_ZERO = Number(0)
+
+
+def flag(value: bool) -> Expression:
+    return call(HOLDS, Number(float(value)))
+
+
+def applied(function: str, *arguments: Expression) -> Expression:
+    """What numpy's operator or function gives. The logical ones are `and`, `or` and `not`, and `& | ~` are bitwise."""
+    are_boolean = all(map(is_boolean, arguments))
+    if function in COMPARISONS:
+        _check_longitudes(*arguments)
+        if function == "!=":
+            return call("not", applied("==", *arguments))
+        return call(HOLDS, call(function, *arguments))
+    if function in ("&", "|", "~") and not are_boolean:
+        return _bitwise(function, *arguments)
+    if function in ("and", "or", "not", "&", "|", "~") or (function == "+" and are_boolean):
+        logical = {"&": "and", "|": "or", "~": "not", "+": "or"}.get(function, function)
+        return call(logical, *map(truth, arguments))
+    if function == "pow" and (arguments[0] == Number(1) or arguments[1] == _ZERO):
+        return call("if", call("missing", call("pow", *arguments)), Number(1), Number(1))
+    return call(function, *arguments)
+
+
+def where(value: Expression, condition: Expression, other: Expression) -> Expression:
+    """A plain mask stays one that the nodes can test without decoding, and that may become the job's `where`."""
+    return call("if", unless_missing(truth(condition)) if other == NULL else truth(condition), value, other)
+
+
+def total(value: Expression) -> Expression:
+    """A sum, which is 0 if it has no terms."""
+    is_test = isinstance(value, Call) and value.function == HOLDS
+    return call(OR_ZERO, Aggregate(value.children if is_test else (value,), "sum"))
+
+
+def truth(node: Expression) -> Expression:
+    """1 or 0, and never missing."""
+    if isinstance(node, Call) and node.function in (HOLDS, "and", "or", "not", "missing"):
+        return node
+    # Booleans are missing only where a match found no partner, or a group no cell.
+    return call(HOLDS, node) if is_boolean(node) else applied("!=", node, _ZERO)
+
+
+def is_boolean(node: Expression) -> bool:
+    """Whether numpy's type would be `bool`. That of a stored variable is not known."""
+    match node:
+        case Variable(content=content, join=join):
+            keeps_type = not join or dict(join.options).get("reduce", "max") in ("min", "max")
+            return keeps_type and not isinstance(content, str) and is_boolean(content)
+        case Aggregate(function="min" | "max") | Call(function="*" | "abs" | "least" | "greatest"):
+            return all(map(is_boolean, node.children))
+        case Call(function="if", arguments=[_, *values]):
+            return all(map(is_boolean, values))
+    return isinstance(node, Call) and node.function in (HOLDS, "and", "or", "not", "missing")
+
+
+def spelled_out(node: Call) -> Expression:
+    """`HOLDS` or `OR_ZERO`, in a job's own functions."""
+    (value,) = node.arguments
+    if not (isinstance(value, Call) and value.function in COMPARISONS):
+        return value if _is_always_there(value) else call("if", call("missing", value), _ZERO, value)
+    present = [call("not", call("missing", each)) for each in value.arguments if not _is_always_there(each)]
+    return reduce(partial(call, "and"), [*present, value])
+
+
+def _is_always_there(node: Expression) -> bool:
+    return isinstance(node, Number) or (isinstance(node, Text) and node != NULL and not node.text.startswith("("))
+
+
+def unless_missing(condition: Expression) -> Expression:
+    """It is true in the same places, but may be missing where it was false."""
+    match condition:
+        case Call(function=function, arguments=[test]) if function == HOLDS:
+            return test
+        case Call(function="and" | "or"):
+            return call(condition.function, *map(unless_missing, condition.arguments))
+    return condition
+
+
+def _bitwise(function: str, *arguments: Expression) -> Expression:
+    for value, mask in (arguments, arguments[::-1]) if function == "&" else ():
+        if isinstance(mask, Number) and mask.value.is_integer() and 0 < mask.value < 2**53:
+            places = [place for place in range(53) if int(mask.value) >> place & 1]
+            bits = [call("*", call("bits", value, Number(each), Number(1)), Number(2**each)) for each in places]
+            return reduce(partial(call, "+"), bits)
+    raise bad_job(
+        f"'{function}' needs conditions, since numpy takes it bit by bit for other numbers."
+        " Compare them first, as in ~(x == 1) or (x != 0) & (y > 2), or use x.bits(first, count)."
+    )
+
+
+def _check_longitudes(*operands: Expression) -> None:
+    if Text("lon") in operands:
+        check_longitudes([each.value for each in operands if isinstance(each, Number)])
+
+
+def check_longitudes(numbers: list[float]) -> None:
+    """For those that are to be compared with longitudes from -180 to 180."""
+    if outside := [each for each in numbers if abs(each) > 180]:
+        raise bad_job(f"These longitudes run from -180 to 180, so none is near {outside[0]:g}. Use x.lon % 360.")
