@@ -1,4 +1,4 @@
-"""xarray's spelling gives xarray's values, gaps, dimensions and labels, on data with gaps of every kind, or is refused."""
+"""xarray's spelling gives xarray's values, gaps, dimensions and labels on data with gaps, or is refused."""
 
 import numpy as np
 import pandas as pd
@@ -8,7 +8,9 @@ import xarray as xr
 import trixel as tx
 from harness.notebook_data import grid
 
-pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::FutureWarning", "ignore::trixel.CoverageWarning")
+pytestmark = pytest.mark.filterwarnings(
+    "ignore::RuntimeWarning", "ignore::FutureWarning", "ignore::trixel.CoverageWarning"
+)
 
 DAYS = pd.DatetimeIndex([*pd.date_range("2019-11-17", periods=9, freq="4D"), *pd.date_range("2020-03-03", periods=7)])
 HOURS = pd.date_range("2020-02-27T09", periods=24, freq="6h").delete(range(7, 14))
@@ -167,7 +169,9 @@ def test_a_kind_of_formula_gives_xarrays_answer(store, data, name, kind):
 
 
 def test_a_covariance_is_a_samples(store, data):
-    assert_same(store["globe"].pr.cov(store["globe"].v, "time").compute(), xr.cov(data["globe"].pr, data["globe"].v, "time"))
+    assert_same(
+        store["globe"].pr.cov(store["globe"].v, "time").compute(), xr.cov(data["globe"].pr, data["globe"].v, "time")
+    )
 
 
 def test_a_single_label_stays_as_a_coordinate(store):
@@ -175,7 +179,9 @@ def test_a_single_label_stays_as_a_coordinate(store):
     assert (result.dims, result.lat, result.time) == ((), 30, np.datetime64("2020-03-04"))
 
 
-@pytest.mark.parametrize("lon", [[0, 120, 240], [-279.5, -100, 79.5], [170, 179, -175], [-90, 45, 180], [120, 240, 360]])
+@pytest.mark.parametrize(
+    "lon", [[0, 120, 240], [-279.5, -100, 79.5], [170, 179, -175], [-90, 45, 180], [120, 240, 360]]
+)
 def test_longitudes_keep_their_labels_from_memory_and_from_a_file(store, cluster, tmp_path, lon):
     plain, name = grid(1, ["v"], [0, 1], lon).fillna(0), f"from_{lon[0] % 360:.0f}"
     plain.to_netcdf(tmp_path / "v.nc")

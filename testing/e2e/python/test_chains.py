@@ -84,7 +84,7 @@ def test_random_chains_agree_with_xarray(store, data, random, job_count, name):
             with pytest.raises(tx.Refused):
                 run(store[name], chain)
             continue
-        found, (wanted,) = run(store[name], chain).reset_coords(drop=True), xr.broadcast(x)
+        found, wanted = run(store[name], chain).reset_coords(drop=True), x
         wanted = wanted.assign_coords({each: x[each].astype(str).astype(float) for each in {"lat", "lon"} & {*x.dims}})
         if "lon" in found.dims:
             found, wanted = (each.assign_coords(lon=each.lon % 360) for each in (found, wanted))

@@ -44,6 +44,7 @@ def standardized(x):
         ("globe", "x.v.sel(lon=slice(120, 280)).sel(lon=slice(None, 240)).sum()"),
         ("globe", "x.v.sel(lon=slice(120, 280)).max('time').sel(lon=slice(160, None)).sum()"),
         ("globe", "x.v.sel(lon=slice(None, 360)).sum()"),
+        ("globe", "x.v.sel(lon=slice(None, 240)).sum()"),
         ("america", "x.v.sel(lon=slice(None, 240)).sum()"),
         ("america", "x.v.sel(lon=slice(190, None)).sum()"),
     ],
@@ -59,12 +60,12 @@ def test_a_formula_agrees_with_xarray(store, data, name, formula):
         ("europe", "x.pr.groupby('time.month').mean().sel(month=slice(12, 2))", "Give a list"),
         ("europe", "x.v.sel(plev=slice(200, 700))", "in the order of its labels: 1000"),
         ("europe", "x.v.sel(lon=slice(60, None))", "run from -20 to 40"),
-        ("globe", "x.v.sel(lon=slice(None, 240))", "Give both ends"),
+        ("globe", "x.v.groupby(tx.degrees(10)).max().sel(lon=slice(None, 240))", "Give both ends"),
     ],
 )
 def test_a_slice_of_nothing_or_of_two_meanings_is_refused(store, name, formula, message):
     with pytest.raises(tx.Refused, match=message):
-        eval(formula, {"x": store[name]}).count().compute()
+        eval(formula, {"x": store[name], "tx": tx}).count().compute()
 
 
 @pytest.fixture(scope="module")
@@ -97,9 +98,9 @@ def test_steps_stamped_at_their_end_are_listed_as_they_are_read(store):
     assert stored.instant.count().to_job()["time"][0] == "2020-02-01"
     for x, march in ((stored.v, edges[3]), (stored.instant, edges[2])):
         for label, stamp in (("2020-03", march), (edges[5], edges[5])):
-            assert list(x.sel(time=label).coords["time"].values) == [stamp]
-            assert list(x.sel(time=label).max("lat").compute().time.values) == [stamp]
-            assert list(x.max("lat").sel(time=label).compute().time.values) == [stamp]
+            assert list(np.ravel(x.sel(time=label).coords["time"])) == [stamp]
+            assert list(np.ravel(x.sel(time=label).max("lat").compute().time)) == [stamp]
+            assert list(np.ravel(x.max("lat").sel(time=label).compute().time)) == [stamp]
 
 
 def test_a_handle_does_not_pass_to_a_new_dataset_of_its_name(cluster, store, data):

@@ -1,5 +1,6 @@
 """A saved result keeps its regions' labels, and the expression that saved it can refresh it."""
 
+import json
 from random import Random
 
 import numpy as np
@@ -9,7 +10,10 @@ import xarray as xr
 
 import trixel as tx
 from harness.notebook_data import grid, swath
+from trixel import period_notes
 from trixel.query.area import MICRO, TURN, Arc, Area, Box
+from trixel.query.frames import SavedPeriods
+from trixel.v1.datasets_pb2 import MadeBy
 
 
 @pytest.fixture(scope="module")
@@ -70,6 +74,72 @@ def test_a_further_save_removes_the_periods_whose_data_has_been_deleted(store, c
     for start, end in ("2020-03-01", "2020-04-01"), ("2020-01-01", "2020-02-01"):
         cluster.json("delete", "thinned", "--time", start, end)
         assert samples.save("thinned_samples").v.sum().compute() == samples.compute().sum()
+
+
+@pytest.mark.parametrize("kind", ["grid", "swath"])
+def test_a_saved_series_ends_with_its_data_when_an_end_is_saved_again_without_any(store, cluster, kind):
+    for day in "2020-01-15", "2020-03-15", "2020-04-15", "2020-07-15":
+        cells = swath(1, day, 9) if kind == "swath" else grid(1, ["wind"], [0, 1], [0, 1], time=pd.to_datetime([day]))
+        store.ingest(kind, cells, create=True, granule=day if kind == "swath" else None)
+
+    def counts(months):
+        return store[kind].wind.sel(time=months).resample(time="MS").count(["lat", "lon"])
+
+    saved = counts("2020").save(f"{kind}_counts").wind
+    for month, start, end, gaps in (
+        ("2020-07", "2020-07-01", "2020-08-01", 1),
+        ("2020-01", "2020-01-01", "2020-02-01", 0),
+    ):
+        cluster.json("delete", kind, "--time", start, end)
+        counts(month).save(f"{kind}_counts")
+        assert saved.isnull().sum().compute() == counts("2020").isnull().sum().compute() == gaps
+
+
+@pytest.mark.parametrize("period", ["1D", "6h"])
+def test_a_month_that_has_lost_its_cells_is_saved_again(store, cluster, period):
+    name, days = f"emptied_{period}", pd.to_datetime(["2020-01-15", "2020-02-15", "2020-03-15"])
+    store.ingest(name, grid(1, ["v"], [0, 1], [0, 1], time=days).fillna(0), create=True)
+
+    def sums(months):
+        return store[name].v.sel(time=months).resample(time=period).count().resample(time="MS").sum()
+
+    sums(slice("2020-01", "2020-03")).save(f"{name}_sums")
+    cluster.json("delete", name, "--time", "2020-02-01", "2020-03-01")
+    assert sums("2020-02").save(f"{name}_sums").v.sum().compute() == 8
+
+
+def test_periods_of_five_days_keep_the_first_saves_origin(store):
+    days = grid(1, ["v"], [0, 1], [0, 1], time=pd.date_range("2020-01-01", periods=15).delete([5, 6]))
+    store.ingest("pentads", days, create=True)
+    for first, last in ("2020-01-01", "2020-01-05"), ("2020-01-06", "2020-01-15"):
+        saved = store["pentads"].v.sel(time=slice(first, last)).resample(time="5D").max().save("pentad_peaks")
+    xr.testing.assert_equal(saved.v.max([]).compute(), days.v.resample(time="5D").max())
+
+
+def test_what_the_last_release_saved_is_refreshed_in_its_own_meaning_or_not_at_all(store, cluster, tmp_path):
+    def save_as_before(name, **compute):
+        job = store["wide"].v.sel(time="2020-01").resample(time="1D").max().to_job()
+        (tmp_path / "job.yaml").write_text(json.dumps(job | {"compute": compute}))
+        cluster.json("run", tmp_path / "job.yaml", save=name)
+
+    days = store["wide"].v.sel(time="2020-01").resample(time="1D")
+    save_as_before("old_counts", v="count(wide.v)", v__or_gap="if(count(1) > 0, count(wide.v), null)")
+    xr.testing.assert_equal(days.count().save("old_counts").v.max([]).compute(), days.count().compute())
+    save_as_before("old_sums", v="sum(wide.v)")
+    with pytest.raises(tx.Refused, match="differs"):
+        days.sum().save("old_sums")
+    assert days.sum(min_count=1).save("old_sums").v.count().compute() == store["wide"].v.count().compute()
+
+
+def test_a_span_whose_end_was_cut_off_is_not_taken_for_the_datas():
+    def save(start, end, span, runs):
+        note = period_notes.note("{}", 1, SavedPeriods(span, frozenset(), runs))
+        return MadeBy(job="{}" + note, snapshot=1, time={"start": start, "end": end})
+
+    emptied = save(5, 6, (6, 5), ())
+    assert period_notes.combined([save(0, 6, (0, 6), ((0, 2), (5, 6))), emptied])[::3] == ((0, 2), True)
+    assert not period_notes.combined([save(0, 6, (0, 6), None), emptied]).is_sure
+    assert period_notes.combined([save(0, 6, (0, 6), None), save(5, 6, (5, 6), ((5, 6),))]).is_sure
 
 
 def test_a_save_keeps_the_selected_latitudes_of_a_swaths_map(store):

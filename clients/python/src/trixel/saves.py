@@ -14,7 +14,7 @@ from trixel.errors import Refused
 from trixel.query import compiler, empty_boxes, empty_periods, written
 from trixel.query.area import MICRO, TURN, Area, Box
 from trixel.query.expression import substitute
-from trixel.query.frames import Reduction, SavedPeriods, Stored
+from trixel.query.frames import TWIN_SUFFIX, Reduction, SavedPeriods, Stored
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 from trixel.query.regions import Regions
@@ -65,14 +65,23 @@ class SavedCoverage(PinnedCoverage):
         self._heeds_notes = True
 
     def to_job(self) -> compiler.Compiled:
-        """A dataset keeps its formulas, if it was first saved before its inputs had notes."""
-        compiled = compiler.to_job(self._query, self, is_saved=True)
-        if any(self._periods.values()) and self._parts:
-            self._heeds_notes = False
-            earlier = compiler.to_job(self._query, self, is_saved=True)
-            if _formulas(compiled.job) != _formulas(earlier.job) == _formulas(self._parts[0]):
-                return earlier
+        """A dataset keeps its formulas, if they give the same values, or date from before its inputs had notes."""
+        compiled = compiler.to_job(self._query, self, is_saved=True, expects_gaps=True)
+        if not self._parts or _formulas(self._with_twins(compiled.job)) == _formulas(self._parts[0]):
+            return compiled
+        for self._heeds_notes, expects_gaps in (True, False), (False, True), (False, False):
+            other = compiler.to_job(self._query, self, is_saved=True, expects_gaps=expects_gaps)
+            if _formulas(other.job) == _formulas(self._parts[0]):
+                return other
         return compiled
+
+    def _with_twins(self, job: dict[str, Any]) -> dict[str, Any]:
+        """Changes the job to write a variable's twin too, if the twin has the very formula that the job has."""
+        first = self._parts[0]["compute"]
+        for name, formula in list(job["compute"].items()):
+            if first.get(name + TWIN_SUFFIX) == formula:
+                job["compute"] |= {name: first[name], name + TWIN_SUFFIX: formula}
+        return job
 
     def saved_periods(self, dataset: Stored) -> SavedPeriods | None:
         return super().saved_periods(dataset) if self._heeds_notes else None

@@ -47,7 +47,8 @@ def _attributes(attributes: Mapping[Any, Any]) -> Iterator[AttributeProto]:
 
 def _first_longitude(labels: NDArray[Any]) -> float | None:
     """From where the labels run eastward. None if they lie from -180 to 180, and cannot cross the antimeridian."""
-    labels = labels[np.isfinite(labels)]
+    # Anything beyond is a flag, such as -999.
+    labels = labels[abs(labels) <= 720]
     least, greatest = (float(labels.min()), float(labels.max())) if labels.size else (0, 0)
     if least >= -180 and greatest < 180:
         return -180 if greatest - least > 180 else None

@@ -52,10 +52,11 @@ class Compiled(NamedTuple):
     periods: SavedPeriods | None
 
 
-def to_job(query: Query, coverage: limits.Coverage, *, is_saved: bool = False) -> Compiled:
+def to_job(query: Query, coverage: limits.Coverage, *, is_saved: bool = False, expects_gaps: bool = False) -> Compiled:
+    """A job that `expects_gaps` tells empty periods from others even if it has none, since a further save may."""
     query = as_reduction(query)
     entries = named_entries(query)
-    compiler = _Compiler(coverage, {}, is_saved=is_saved)
+    compiler = _Compiler(coverage, {}, is_saved=is_saved, expects_gaps=expects_gaps)
     if not is_saved and isinstance(query.frame, Reduction):
         query = replace(query, frame=empty_periods.within_data(query.frame, entries.values(), coverage))
     job = compiler.whole_job(query, entries)
@@ -63,7 +64,7 @@ def to_job(query: Query, coverage: limits.Coverage, *, is_saved: bool = False) -
         return Compiled(job, compiler.generations, None)
     if compiler.spans:
         # A further save may differ only in its times, so those must say where the data ends, and no `where`.
-        job = _Compiler(coverage, compiler.spans, is_saved=True).whole_job(query, entries)
+        job = _Compiler(coverage, compiler.spans, is_saved=True, expects_gaps=expects_gaps).whole_job(query, entries)
     return Compiled(job, compiler.generations, empty_periods.to_be_saved(query.frame, entries, coverage))
 
 
@@ -80,7 +81,10 @@ def entries_of(job: WrittenJob) -> dict[str, Expression]:
 
 
 class _Compiler:
-    def __init__(self, coverage: limits.Coverage, shortened: empty_periods.Spans, *, is_saved: bool) -> None:
+    def __init__(
+        self, coverage: limits.Coverage, shortened: empty_periods.Spans, *, is_saved: bool, expects_gaps: bool
+    ) -> None:
+        self._expects_gaps = expects_gaps
         self._is_saved = is_saved
         self.spans: empty_periods.Spans = {}
         self._shortened = shortened
@@ -182,10 +186,10 @@ class _Compiler:
         return list(levels)
 
     def _may_be_empty(self, frame: Reduction, formulas: Collection[Expression]) -> bool:
-        """Whether it has a count or sum, and a group in time without cells. A further save may have one."""
+        """Whether it has a count or sum, and a group in time without cells."""
         if not (frame.has_periods or frame.time in CYCLES) or not empty_periods.has_totals(formulas):
             return False
-        return self._is_saved or not empty_periods.are_all_held(frame, formulas, self._coverage)
+        return self._expects_gaps or not empty_periods.are_all_held(frame, formulas, self._coverage)
 
     def _from_origin(
         self, cells: Cells, frame: Reduction, original: Reduction, formulas: Collection[Expression]

@@ -1,9 +1,11 @@
 package org.trixel.job;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.ComputeEntry;
 import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.UnaryOperator;
 import org.trixel.job.join.Match;
 import org.trixel.job.join.Reduce;
 import org.trixel.model.dataset.Dataset;
@@ -28,8 +30,9 @@ final class EntryDescriber {
         Aggregate bare = entry.expression() instanceof Expression.Aggregated(int index)
                 ? job.aggregates().get(index)
                 : null;
-        if (bare != null && bare.argument() instanceof Expression.Value value && !countsPartners(value)) {
-            Optional<String> statistic = statisticInSameUnits(bare);
+        Aggregate named = bare == null ? filledSum(entry.expression()) : bare;
+        if (named != null && named.argument() instanceof Expression.Value value && !countsPartners(value)) {
+            Optional<String> statistic = statisticInSameUnits(named);
             if (statistic.isPresent()) {
                 Dataset dataset = datasetOf(value);
                 Variable variable = dataset.schema()
@@ -55,6 +58,22 @@ final class EntryDescriber {
                 bare instanceof Aggregate.Count,
                 whenEmpty,
                 marks.samplingOf(entry));
+    }
+
+    /** The sum in {@code if(missing(sum(x)), 0, sum(x))}, which may itself be masked. That is how xarray adds. */
+    private @Nullable Aggregate filledSum(Expression entry) {
+        if (job.formats().isBeforeFormat9() || !(entry instanceof Expression.If(var test, var then, var otherwise))) {
+            return null;
+        }
+        if (otherwise.equals(new Expression.Constant(Double.NaN))) {
+            return filledSum(then);
+        }
+        return test.equals(new Expression.Unary(UnaryOperator.MISSING, otherwise))
+                        && then.equals(new Expression.Constant(0))
+                        && otherwise instanceof Expression.Aggregated(int index)
+                        && job.aggregates().get(index) instanceof Aggregate.Sum sum
+                ? sum
+                : null;
     }
 
     /** The name of an aggregate whose value has its argument's units. */

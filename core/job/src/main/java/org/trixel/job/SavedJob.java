@@ -16,6 +16,7 @@ import org.trixel.job.group.StepPeriods;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
 
@@ -133,9 +134,9 @@ public record SavedJob(Stage stage, String fingerprint) {
                                 : "");
     }
 
-    /** Whether its result can be stored in a dataset. One that an earlier release saved may lack some marks of its values. */
+    /** Whether its result can be stored in a dataset. One that an earlier release saved may lack some marks of its values, or their units. */
     public boolean fits(Schema stored) {
-        return withoutMarks(stored).equals(withoutMarks(stage.dataset().schema()));
+        return withoutMarks(stored, stored).equals(withoutMarks(stage.dataset().schema(), stored));
     }
 
     /** For a schema that it {@link #fits}. */
@@ -146,12 +147,17 @@ public record SavedJob(Stage stage, String fingerprint) {
     }
 
     /** Only whether a variable is a statistic moves a step, and only one that keeps its stamp. */
-    private Schema withoutMarks(Schema schema) {
+    private Schema withoutMarks(Schema schema, Schema stored) {
         return new Schema(
                 schema.geometry(),
                 schema.timing(),
                 schema.calendar(),
                 schema.variables().stream()
+                        .map(each -> stored.variable(each.name())
+                                        .filter(known -> known.units().isEmpty())
+                                        .isPresent()
+                                ? new Variable(each.name(), "", each.dimensions(), each.scalars(), each.sampling())
+                                : each)
                         .map(each -> each.with(
                                 schema.timing() == Schema.Timing.BOUNDED
                                                 && stage.job().timeGroups() instanceof StepPeriods

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.cf.LongitudeLabels;
 import org.trixel.mesh.Distance;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.dataset.CentreBox;
@@ -61,8 +63,13 @@ final class MetadataReader {
             described.put(variables.get(i).name(), keptOf(attributes.get(i), MAX_CHARACTERS / variables.size()));
         }
         described.values().removeIf(Map::isEmpty);
-        return new DatasetMetadata(
-                keptOf(source.arrays().globalAttributes(), MAX_CHARACTERS), described, box.build(), spacing());
+        Map<String, Object> own = keptOf(source.arrays().globalAttributes(), MAX_CHARACTERS);
+        for (FileArray array : source.arrays().arrays()) {
+            if (array.path().equals(source.cells().sources().longitude())) {
+                LongitudeLabels.first(array).ifPresent(first -> own.put("first_longitude", first));
+            }
+        }
+        return new DatasetMetadata(own, described, box.build(), spacing());
     }
 
     private static Map<String, Object> keptOf(ArrayAttributes attributes, int characters) {
