@@ -66,7 +66,7 @@ def draw_test(x, random):
 def draw_step(x, random):
     """As a formula of `x`, so that a failure can be run again by hand."""
     dims = [str(name) for name in random.permutation(list(x.dims))[: random.integers(1, 3)]]
-    ways = ["max({})", "mean({})", "count({})", "sum({})", "sum({})", "sum({} min_count=2)", "var({} ddof=1)"]
+    ways = ["max({})", "mean({})", "count({})", "sum({})", "sum({})", "sum({} min_count=1)", "var({} ddof=1)"]
     reduce, test = random.choice(ways).format, draw_test(x, random)
     steps = [draw_selection(x, random)] * 3 + [f"x.{reduce(f'{dims},')}"] * 3
     steps += [f"1.0 * ({test})", f"x.where({test})", f"x.where({test}, 3)"]
@@ -153,7 +153,7 @@ FORMULAS = {
         "x.lon.sum()",
         "x.time.dt.day.count()",
     ],
-    "datasets": ["d.mean('time')", "d.resample(time='MS').sum()"],
+    "datasets": ["d.mean('time')", "d.sum('lev')", "d.resample(time='MS').sum()"],
 }
 
 

@@ -50,7 +50,7 @@ def draw_selection(x, random):
 def draw_step(x, random):
     """As a formula of `x`, so that a failure can be run again by hand."""
     dims = [str(name) for name in random.permutation(list(x.dims))[: random.integers(1, 3)]]
-    reduce = random.choice(["max({})", "mean({})", "count({})", "sum({} **empty)"]).format
+    reduce = random.choice(["max({})", "mean({})", "count({})", "sum({})"]).format
     steps = [draw_selection(x, random)] * 4 + [f"x.{reduce(f'{dims},')}"] * 3 + ["x.where(x > 3.01)"]
     if isinstance(x, xr.Dataset):
         steps += ["x.v", "x.pr", "x.v - x.pr", "x.pr.where(x.v > 5.01)", "x.where(x.v > 5.01)"]
@@ -62,8 +62,8 @@ def draw_step(x, random):
     return str(random.choice(steps))
 
 
-IN_XARRAY = {"drop": {"drop": True}, "empty": {"min_count": 1}, "on": lambda p, x: p}
-IN_TRIXEL = {"drop": {}, "empty": {}, "on": lambda p, x: p.match_cell(x)}
+IN_XARRAY = {"drop": {"drop": True}, "on": lambda p, x: p}
+IN_TRIXEL = {"drop": {}, "on": lambda p, x: p.match_cell(x)}
 
 
 @pytest.mark.parametrize("name", AXES)

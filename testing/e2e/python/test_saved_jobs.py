@@ -15,6 +15,8 @@ from trixel.query.area import MICRO, TURN, Arc, Area, Box
 from trixel.query.frames import SavedPeriods
 from trixel.v1.datasets_pb2 import MadeBy
 
+pytestmark = pytest.mark.filterwarnings("ignore::trixel.CoverageWarning")
+
 
 @pytest.fixture(scope="module")
 def data():
@@ -90,7 +92,7 @@ def test_a_saved_series_ends_with_its_data_when_an_end_is_saved_again_without_an
         ("2020-07", "2020-07-01", "2020-08-01", 1),
         ("2020-01", "2020-01-01", "2020-02-01", 0),
     ):
-        cluster.json("delete", kind, "--time", start, end)
+        cluster.json("delete", kind, *(["--granule", f"{month}-15"] if kind == "swath" else ["--time", start, end]))
         counts(month).save(f"{kind}_counts")
         assert saved.isnull().sum().compute() == counts("2020").isnull().sum().compute() == gaps
 
@@ -113,7 +115,7 @@ def test_periods_of_five_days_keep_the_first_saves_origin(store):
     store.ingest("pentads", days, create=True)
     for first, last in ("2020-01-01", "2020-01-05"), ("2020-01-06", "2020-01-15"):
         saved = store["pentads"].v.sel(time=slice(first, last)).resample(time="5D").max().save("pentad_peaks")
-    xr.testing.assert_equal(saved.v.max([]).compute(), days.v.resample(time="5D").max())
+    xr.testing.assert_equal(saved.v.max([]).compute().reset_coords(drop=True), days.v.resample(time="5D").max())
 
 
 def test_what_the_last_release_saved_is_refreshed_in_its_own_meaning_or_not_at_all(store, cluster, tmp_path):

@@ -23,7 +23,8 @@ from trixel.catalog import PinnedCoverage
 from trixel.errors import Error, NotFound, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.query import grouping, joining, logic, longitudes, selection
-from trixel.query.expression import HOLDS, NULL, Expression, Text, call, number
+from trixel.query.expression import HOLDS, NULL, Expression, Text, all_levels, call, number
+from trixel.query.frames import MAP, public_name
 from trixel.query.grouping import Dimensions
 from trixel.query.model import Query, aligned
 
@@ -237,6 +238,10 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         pooling = grouping.pooling_of(cells, queries, keys, dim)
         entries = {name: formula(*row) for name, row in rows.items()}
         return cast(R, model._with(grouping.reduced(pooling, entries)))
+
+    def _pools_nothing(self, x: Expression, dim: Dimensions) -> bool:
+        names = grouping.names_in(dim)
+        return names is not None and names.isdisjoint({"time", *MAP, *map(public_name, all_levels(x))})
 
     def _match(self, x: object, options: dict[str, str | float]) -> R:
         if not isinstance(x, Lazy):

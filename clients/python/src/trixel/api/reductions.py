@@ -37,18 +37,21 @@ class Reductions(ABC, Generic[R]):
     def _reduce(self, formula: Formula, dim: Dimensions, *others: object) -> R:
         """The formula is given these values, and then the others."""
 
+    def _pools_nothing(self, x: Expression, dim: Dimensions) -> bool:
+        """xarray leaves a variable as it is, gaps and all, if it has none of the dimensions to sum."""
+        return False
+
     def count(self, dim: Dimensions = None) -> R:
         """How many values are not missing."""
         return self._reduce(lambda x: call(OR_ZERO, aggregate("count")(x)), dim)
 
     def sum(self, dim: Dimensions = None, *, min_count: int | None = None) -> R:
-        """The exact sum, rounded once. It is missing if it has fewer than `min_count` terms."""
-
-        def of_enough(x: Expression) -> Expression:
-            has_enough = call(">=", aggregate("count")(x), number(min_count or 0))
-            return aggregate("sum")(x) if min_count == 1 else call("if", has_enough, aggregate("sum")(x), NULL)
-
-        return self._reduce(of_enough if min_count else logic.total, dim)
+        """The exact sum, rounded once. That of no values is 0, or missing if `min_count` is 1."""
+        if min_count not in (None, 0, 1):
+            raise bad_job("min_count may be 0 or 1. For more, write x.sum(dim).where(x.count(dim) >= n).")
+        return self._reduce(
+            lambda x: aggregate("sum")(x) if min_count or self._pools_nothing(x, dim) else logic.total(x), dim
+        )
 
     def min(self, dim: Dimensions = None) -> R:
         return self._reduce(aggregate("min"), dim)
