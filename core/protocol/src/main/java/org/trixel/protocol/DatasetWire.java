@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.model.dataset.Accumulation;
+import org.trixel.model.dataset.AxisBounds;
+import org.trixel.model.dataset.AxisEdges;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetMetadata;
 import org.trixel.model.dataset.Geometry;
@@ -51,20 +53,25 @@ public final class DatasetWire {
                 .setCalendar(schema.calendar().name())
                 .setAccumulationMillis(
                         schema.accumulation().map(Accumulation::millis).orElse(0L));
+        if (!schema.isOfEarlierReader()) {
+            message.setIsNoleap(schema.isNoleap());
+        }
         schema.variables().forEach(variable -> message.addVariables(encode(variable)));
         switch (schema.geometry()) {
             case RectilinearGrid grid -> {
                 DatasetProto.Rectilinear.Builder axes = message.getRectilinearBuilder();
                 IntStream.range(0, grid.rows()).map(grid::latitude).forEach(axes::addLatitudes);
                 IntStream.range(0, grid.columns()).map(grid::longitude).forEach(axes::addLongitudes);
+                axes.addAllRowBounds(Ints.asList(grid.rowBounds().offsets()));
+                axes.addAllColumnBounds(Ints.asList(grid.columnBounds().offsets()));
                 if (grid.hasGivenExtents()) {
-                    axes.addAllGroupedAxes(grid.axes());
-                    IntStream.rangeClosed(0, grid.rows())
-                            .map(GridExtents.of(grid)::southEdge)
-                            .forEach(axes::addSouthEdges);
-                    IntStream.rangeClosed(0, grid.columns())
-                            .map(GridExtents.of(grid)::westEdge)
-                            .forEach(axes::addWestEdges);
+                    AxisEdges rows = GridExtents.of(grid).rows();
+                    AxisEdges columns = GridExtents.of(grid).columns();
+                    axes.addAllGroupedAxes(grid.axes())
+                            .addAllSouthEdges(Ints.asList(rows.outline()))
+                            .addAllWestEdges(Ints.asList(columns.outline()))
+                            .addAllNorthEdges(rows.hasGaps() ? Ints.asList(rows.ends()) : List.of())
+                            .addAllEastEdges(columns.hasGaps() ? Ints.asList(columns.ends()) : List.of());
                 }
             }
             case Geometry.CurvilinearGrid grid ->
@@ -85,7 +92,20 @@ public final class DatasetWire {
                 message.getVariablesList().stream().map(DatasetWire::decode).toList(),
                 Optional.of(message.getAccumulationMillis())
                         .filter(millis -> millis != 0)
-                        .map(Accumulation::new));
+                        .map(Accumulation::new),
+                leapDays(message));
+    }
+
+    private static Schema.LeapDays leapDays(DatasetProto message) {
+        if (!message.hasIsNoleap()) {
+            return Schema.LeapDays.UNSTATED;
+        }
+        return message.getIsNoleap() ? Schema.LeapDays.NONE : Schema.LeapDays.AS_IN_CALENDAR;
+    }
+
+    private static AxisEdges edges(List<Integer> outline, List<Integer> ends) {
+        AxisEdges touching = AxisEdges.touching(Ints.toArray(outline));
+        return ends.isEmpty() ? touching : new AxisEdges(touching.starts(), Ints.toArray(ends));
     }
 
     public static Dataset decode(DatasetProto message) {
@@ -147,12 +167,16 @@ public final class DatasetWire {
                         .map(axes::getLongitudes)
                         .toArray();
                 yield axes.getSouthEdgesCount() + axes.getWestEdgesCount() == 0
-                        ? new RectilinearGrid(latitudes, longitudes)
+                        ? new RectilinearGrid(
+                                latitudes,
+                                longitudes,
+                                new AxisBounds(Ints.toArray(axes.getRowBoundsList())),
+                                new AxisBounds(Ints.toArray(axes.getColumnBoundsList())))
                         : new RectilinearGrid(
                                 latitudes,
                                 longitudes,
-                                Ints.toArray(axes.getSouthEdgesList()),
-                                Ints.toArray(axes.getWestEdgesList()),
+                                edges(axes.getSouthEdgesList(), axes.getNorthEdgesList()),
+                                edges(axes.getWestEdgesList(), axes.getEastEdgesList()),
                                 axes.getGroupedAxesList());
             }
             case CURVILINEAR ->

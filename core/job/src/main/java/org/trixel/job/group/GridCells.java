@@ -81,12 +81,12 @@ public final class GridCells implements GroupLattice {
 
     RegridMethod.Target row(int row) {
         int inGrid = firstRow + row;
-        return new RegridMethod.Target(grid.latitude(inGrid), extents.southEdge(inGrid), extents.southEdge(inGrid + 1));
+        return new RegridMethod.Target(grid.latitude(inGrid), extents.southEdge(inGrid), extents.northEdge(inGrid));
     }
 
     RegridMethod.Target column(int column) {
         int inGrid = gridColumn(column);
-        return new RegridMethod.Target(grid.longitude(inGrid), extents.westEdge(inGrid), extents.westEdge(inGrid + 1));
+        return new RegridMethod.Target(grid.longitude(inGrid), extents.westEdge(inGrid), extents.eastEdge(inGrid));
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.trixel.job.expression.UnaryOperator;
 import org.trixel.mesh.Microdegrees;
@@ -38,11 +39,18 @@ enum RegridMethod {
         GridExtents extents = GridExtents.of(grid);
         return switch (this) {
             case NEAREST -> alone(extents.rowOf(target.centre));
-            case BILINEAR, EARLIER_BILINEAR -> between(grid::latitude, grid.rows(), grid.rows(), target.centre);
+            case BILINEAR, EARLIER_BILINEAR ->
+                between(
+                        grid::latitude,
+                        grid.rows(),
+                        grid.rows(),
+                        target.centre,
+                        row -> extents.northEdge(row) == extents.southEdge(row + 1));
             case CONSERVATIVE -> {
                 List<Share> shares = new ArrayList<>();
                 forEachOverlap(
                         extents::southEdge,
+                        extents::northEdge,
                         grid.rows(),
                         target.lowerEdge,
                         target.upperEdge,
@@ -67,7 +75,9 @@ enum RegridMethod {
                                         : Microdegrees.eastward(first, grid.longitude(column)),
                                 grid.columns() + (extents.wraps() ? 1 : 0),
                                 grid.columns(),
-                                Microdegrees.eastward(first, target.centre));
+                                Microdegrees.eastward(first, target.centre),
+                                column -> column + 1 == grid.columns()
+                                        || extents.eastEdge(column) == extents.westEdge(column + 1));
             case CONSERVATIVE -> {
                 // Two wide extents may overlap at both of their ends.
                 Map<Integer, Long> widths = new TreeMap<>();
@@ -76,6 +86,7 @@ enum RegridMethod {
                 for (long from : new long[] {west, west - TURN_IN_HALVES}) {
                     forEachOverlap(
                             extents::westEdge,
+                            extents::eastEdge,
                             grid.columns(),
                             from,
                             from + target.upperEdge - target.lowerEdge,
@@ -92,13 +103,17 @@ enum RegridMethod {
         return line < 0 ? List.of() : List.of(new Share(line, 1));
     }
 
-    /** @param count of the rising centres, among which the first may come again after the last line's */
-    private static List<Share> between(IntUnaryOperator centres, int count, int lines, int position) {
+    /**
+     * @param count of the rising centres, among which the first may come again after the last line's
+     * @param touchesNext lines are neighbours only where their extents touch
+     */
+    private static List<Share> between(
+            IntUnaryOperator centres, int count, int lines, int position, IntPredicate touchesNext) {
         int lower = lastAtMost(centres, count, position);
         if (lower >= 0 && centres.applyAsInt(lower) == position) {
             return alone(lower);
         }
-        if (lower < 0 || lower == count - 1) {
+        if (lower < 0 || lower == count - 1 || !touchesNext.test(lower)) {
             return List.of();
         }
         double a = centres.applyAsInt(lower);
@@ -111,11 +126,10 @@ enum RegridMethod {
         void accept(int line, long start, long end);
     }
 
-    private static void forEachOverlap(IntUnaryOperator edges, int lines, long start, long end, Overlap overlap) {
-        for (int line = Math.max(0, lastAtMost(edges, lines + 1, start));
-                line < lines && edges.applyAsInt(line) < end;
-                line++) {
-            overlap.accept(line, Math.max(start, edges.applyAsInt(line)), Math.min(end, edges.applyAsInt(line + 1)));
+    private static void forEachOverlap(
+            IntUnaryOperator starts, IntUnaryOperator ends, int lines, long start, long end, Overlap overlap) {
+        for (int line = lastAtMost(ends, lines, start) + 1; line < lines && starts.applyAsInt(line) < end; line++) {
+            overlap.accept(line, Math.max(start, starts.applyAsInt(line)), Math.min(end, ends.applyAsInt(line)));
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.trixel.job.text.JobField;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.dataset.AxisEdges;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 
@@ -108,13 +109,15 @@ public record StageGrid(Geometry.Grid grid, int firstGroupColumn) {
                 ContiguousSet.closedOpen(0, count).asList(), line -> lineAt.apply((first + line) % count));
     }
 
-    private static int[] edges(int first, List<RegridMethod.Target> lines) {
-        int[] edges = new int[lines.size() + 1];
-        edges[0] = first;
-        for (int line = 0; line < lines.size(); line++) {
-            edges[line + 1] =
-                    edges[line] + lines.get(line).upperEdge() - lines.get(line).lowerEdge();
+    private static AxisEdges edges(int first, List<RegridMethod.Target> lines) {
+        int[] starts = new int[lines.size()];
+        int[] ends = new int[lines.size()];
+        int origin = lines.getFirst().lowerEdge();
+        for (int index = 0; index < lines.size(); index++) {
+            RegridMethod.Target line = lines.get(index);
+            starts[index] = first + Math.floorMod((long) line.lowerEdge() - origin, 2 * Microdegrees.FULL_TURN);
+            ends[index] = starts[index] + line.upperEdge() - line.lowerEdge();
         }
-        return edges;
+        return new AxisEdges(starts, ends);
     }
 }

@@ -17,6 +17,8 @@ import org.trixel.mesh.Microdegrees;
  * <p>Extents end midway between centres and half a step beyond the outer ones; south and west edges are included. An
  * outer edge less than half its step from a pole reaches and includes the pole. If the seam (the widest gap between
  * columns) is at most 1.5 times the larger end step, the grid closes round the globe, midway across it.
+ *
+ * <p>But an axis that has {@link AxisBounds} takes its extents from those, and a gap between them belongs to no cell.
  */
 public final class GridExtents {
     private final int[] latitudes;
@@ -24,32 +26,37 @@ public final class GridExtents {
     /** Rising from the first column's, and so past 180 degrees if need be. */
     private final int[] longitudes;
 
-    /** In half microdegrees, since that is where midpoints fall. There is one more edge than there are centres. */
-    private final int[] rowEdges;
-
-    private final int[] columnEdges;
+    private final AxisEdges rowEdges;
+    private final AxisEdges columnEdges;
+    private final int westEdge;
     private final IntervalLookup rowIntervals;
     private final IntervalLookup columnIntervals;
     private final boolean wraps;
     private final long maxRadiusMillimetres;
 
-    GridExtents(RectilinearGrid grid, int[] southEdges, int[] westEdges) {
+    GridExtents(RectilinearGrid grid, AxisEdges rows, AxisEdges columns) {
         latitudes = latitudesOf(grid);
         longitudes = risingLongitudesOf(grid);
-        rowEdges = southEdges.clone();
-        if (rowEdges[latitudes.length] == HALF_TURN) {
+        int[] northEdges = rows.ends().clone();
+        if (northEdges[latitudes.length - 1] == HALF_TURN) {
             // A northern edge is excluded, but the pole is not.
-            rowEdges[latitudes.length]++;
+            northEdges[latitudes.length - 1]++;
         }
-        columnEdges = westEdges.clone();
-        wraps = columnEdges[longitudes.length] - columnEdges[0] == 2 * FULL_TURN;
+        rowEdges = new AxisEdges(rows.starts(), northEdges);
+        columnEdges = columns;
+        westEdge = columns.start(0);
+        wraps = columns.end(longitudes.length - 1) - westEdge == 2 * FULL_TURN;
         rowIntervals = new IntervalLookup(rowEdges);
         columnIntervals = new IntervalLookup(columnEdges);
         maxRadiusMillimetres = findMaxRadius();
     }
 
-    /** The extents that follow from a grid's centres. */
+    /** The extents that follow from a grid's bounds, or else from its centres. */
     static GridExtents around(RectilinearGrid grid) {
+        return new GridExtents(grid, rowsAround(grid, grid.rowBounds()), columnsBy(grid, grid.columnBounds()));
+    }
+
+    private static AxisEdges rowsAround(RectilinearGrid grid, AxisBounds bounds) {
         int[] latitudes = latitudesOf(grid);
         int[] rowEdges = edges(latitudes);
         if (rowEdges[0] + HALF_TURN < firstStep(latitudes)) {
@@ -58,7 +65,11 @@ public final class GridExtents {
         if (HALF_TURN - rowEdges[latitudes.length] < lastStep(latitudes)) {
             rowEdges[latitudes.length] = HALF_TURN;
         }
+        return bounds.ofRows(latitudes, AxisEdges.touching(rowEdges));
+    }
 
+    /** As {@link #rowsBy}, for its columns. */
+    public static AxisEdges columnsBy(RectilinearGrid grid, AxisBounds bounds) {
         int[] longitudes = risingLongitudesOf(grid);
         int[] columnEdges = edges(longitudes);
         int seam = longitudes[0] + FULL_TURN - longitudes[longitudes.length - 1];
@@ -66,7 +77,12 @@ public final class GridExtents {
             columnEdges[0] = 2 * longitudes[0] - seam;
             columnEdges[longitudes.length] = columnEdges[0] + 2 * FULL_TURN;
         }
-        return new GridExtents(grid, rowEdges, columnEdges);
+        return bounds.ofColumns(longitudes, AxisEdges.touching(columnEdges));
+    }
+
+    /** The edges that bounds give the rows of a grid of at least 2 x 2, cut at the poles. */
+    public static AxisEdges rowsBy(RectilinearGrid grid, AxisBounds bounds) {
+        return rowsAround(grid, bounds).within(HALF_TURN);
     }
 
     private static int[] latitudesOf(RectilinearGrid grid) {
@@ -92,7 +108,7 @@ public final class GridExtents {
 
     /** The column whose extent holds a longitude, or -1. */
     public int columnOf(int longitude) {
-        return columnIntervals.holding(columnEdges[0] + Math.floorMod(2 * longitude - columnEdges[0], 2 * FULL_TURN));
+        return columnIntervals.holding(westEdge + Math.floorMod(2 * longitude - westEdge, 2 * FULL_TURN));
     }
 
     /** As {@link #rowOf} for each. */
@@ -107,7 +123,7 @@ public final class GridExtents {
 
     /** As {@link #columnOf} for each. They must be wrapped into [-180, 180) degrees. */
     public int[] columnsOf(int[] longitudes) {
-        int edge = columnEdges[0];
+        int edge = westEdge;
         int wrappedEdge = Math.floorMod(edge + FULL_TURN, 2 * FULL_TURN) - FULL_TURN;
         int[] columns = new int[longitudes.length];
         for (int i = 0; i < columns.length; i++) {
@@ -125,21 +141,48 @@ public final class GridExtents {
 
     /** Likewise for the columns. The box must not cross the antimeridian. */
     public Optional<EvenIntervals> columnsUnder(Box box) {
-        int west = columnEdges[0] + Math.floorMod(2 * box.west() - columnEdges[0], 2 * FULL_TURN);
+        int west = westEdge + Math.floorMod(2 * box.west() - westEdge, 2 * FULL_TURN);
         return columnIntervals
                 .evenIntervalsOver(west, west + 2 * (box.width() - 1))
                 .map(evenIntervals -> new EvenIntervals(
                         evenIntervals.origin() - west / 2 + box.west(), evenIntervals.size(), evenIntervals.first()));
     }
 
-    /** In half microdegrees, and cut at the poles. The edge of the row after the last is the grid's northern one. */
+    /** In half microdegrees, and cut at the poles. */
     public int southEdge(int row) {
-        return Math.clamp(rowEdges[row], -HALF_TURN, HALF_TURN);
+        return Math.clamp(rowEdges.start(row), -HALF_TURN, HALF_TURN);
     }
 
-    /** In half microdegrees, rising from the first column's. That of the column after the last is the grid's eastern edge. */
+    public int northEdge(int row) {
+        return Math.clamp(rowEdges.end(row), -HALF_TURN, HALF_TURN);
+    }
+
+    /** In half microdegrees, rising from the first column's. */
     public int westEdge(int column) {
-        return columnEdges[column];
+        return columnEdges.start(column);
+    }
+
+    public int eastEdge(int column) {
+        return columnEdges.end(column);
+    }
+
+    /** Cut at the poles. */
+    public AxisEdges rows() {
+        return rowEdges.within(HALF_TURN);
+    }
+
+    /** The caller must not change them. */
+    public AxisEdges columns() {
+        return columnEdges;
+    }
+
+    public boolean hasGapsBetweenRows() {
+        return rowIntervals.hasGaps();
+    }
+
+    /** The seam of a grid that does not close is not counted. */
+    public boolean hasGapsBetweenColumns() {
+        return columnIntervals.hasGaps();
     }
 
     /** Whether the grid closes round the globe, so that its first column is east of its last. */
@@ -154,12 +197,12 @@ public final class GridExtents {
 
     /** Of a rectangle of cells, ends excluded; rounded outward to whole microdegrees. */
     public Box extent(int firstRow, int endRow, int firstColumn, int endColumn) {
-        int west = Math.floorDiv(columnEdges[firstColumn], 2);
+        int west = Math.floorDiv(columnEdges.start(firstColumn), 2);
         return Box.eastwardFrom(
-                Math.floorDiv(rowEdges[firstRow], 2),
-                Math.min(Math.ceilDiv(rowEdges[endRow], 2), QUARTER_TURN),
+                Math.floorDiv(rowEdges.start(firstRow), 2),
+                Math.min(Math.ceilDiv(rowEdges.end(endRow - 1), 2), QUARTER_TURN),
                 west,
-                Math.ceilDiv(columnEdges[endColumn], 2) - west);
+                Math.ceilDiv(columnEdges.end(endColumn - 1), 2) - west);
     }
 
     /** No point of a cell's extent is farther than this from its centre. */
@@ -181,7 +224,7 @@ public final class GridExtents {
         int halfWidth = 0;
         for (int column = 0; column < longitudes.length; column++) {
             int centre = 2 * longitudes[column];
-            int wider = Math.max(centre - columnEdges[column], columnEdges[column + 1] - centre);
+            int wider = Math.max(centre - columnEdges.start(column), columnEdges.end(column) - centre);
             halfWidth = Math.max(halfWidth, Math.ceilDiv(wider, 2));
         }
         if (halfWidth > QUARTER_TURN) {

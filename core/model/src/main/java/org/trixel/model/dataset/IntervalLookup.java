@@ -3,6 +3,7 @@ package org.trixel.model.dataset;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the interval between rising edges that holds a value. Most axes are evenly spaced, which saves the search. */
 final class IntervalLookup {
@@ -12,6 +13,9 @@ final class IntervalLookup {
     private final int[] edges;
     private final int last;
 
+    /** Only if an interval may end before the next starts. */
+    private final int @Nullable [] ends;
+
     /** Whether the inner intervals are all alike. A pole or a seam may have changed the outer two. */
     private final boolean isEven;
 
@@ -20,17 +24,27 @@ final class IntervalLookup {
 
     private final int shift;
 
-    IntervalLookup(int[] edges) {
-        this.edges = edges;
+    IntervalLookup(AxisEdges intervals) {
+        edges = intervals.outline();
+        ends = intervals.hasGaps() ? intervals.ends() : null;
         last = edges.length - 2;
         int length = last > 1 ? (edges[last] - edges[1]) / (last - 1) : 1;
-        isEven = IntStream.range(1, last).allMatch(inner -> edges[inner + 1] - edges[inner] == length);
+        isEven = ends == null && IntStream.range(1, last).allMatch(inner -> edges[inner + 1] - edges[inner] == length);
         shift = SPAN_BITS + Integer.SIZE - Integer.numberOfLeadingZeros(length);
         reciprocal = Math.ceilDiv(1L << shift, length);
     }
 
+    boolean hasGaps() {
+        return ends != null;
+    }
+
     /** -1 if there is none. An interval includes its first edge. */
     int holding(int value) {
+        int found = holdingWithItsGap(value);
+        return ends != null && found >= 0 && value >= ends[found] ? -1 : found;
+    }
+
+    private int holdingWithItsGap(int value) {
         if (value >= edges[1] && value < edges[last]) {
             int guess = Math.min((int) ((value - edges[1]) * reciprocal >>> shift) + 1, last);
             if (value >= edges[guess] && value < edges[guess + 1]) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.model.time.Calendar;
+import org.trixel.model.time.NoleapTime;
 
 /**
  * The structure of a dataset, which every file that is ingested into it must share: geometry, calendar and variables.
@@ -19,10 +20,23 @@ public record Schema(
         Timing timing,
         Calendar calendar,
         List<Variable> variables,
-        Optional<Accumulation> accumulation) {
+        Optional<Accumulation> accumulation,
+        LeapDays leapDays) {
 
     public Schema {
         checkArgument(accumulation.isEmpty() || timing == Timing.BOUNDED, "Only steps with bounds have a length");
+        checkArgument(
+                leapDays != LeapDays.NONE || (calendar == Calendar.STANDARD && timing != Timing.TIMELESS),
+                "Only times of the standard calendar can stand for noleap ones");
+    }
+
+    public Schema(
+            Geometry geometry,
+            Timing timing,
+            Calendar calendar,
+            List<Variable> variables,
+            Optional<Accumulation> accumulation) {
+        this(geometry, timing, calendar, variables, accumulation, LeapDays.UNSTATED);
     }
 
     public Schema(Geometry geometry, Timing timing, Calendar calendar, List<Variable> variables) {
@@ -36,6 +50,32 @@ public record Schema(
         BOUNDED
     }
 
+    public enum LeapDays {
+        /** As in the calendar. No file says so: it is a job's result, or was read by release 0.3 or earlier. */
+        UNSTATED,
+        AS_IN_CALENDAR,
+        /** The files' calendar is {@code noleap}, and their dates are stored as the same dates of the standard one. */
+        NONE
+    }
+
+    public boolean isNoleap() {
+        return leapDays == LeapDays.NONE;
+    }
+
+    /** The value of CF's {@code calendar} attribute in its files. */
+    public String calendarName() {
+        return isNoleap() ? NoleapTime.CF_NAME : calendar.cfName();
+    }
+
+    /** Whether, if it is of files, they were read with no regard to {@code noleap} or to bounds in space. */
+    public boolean isOfEarlierReader() {
+        return leapDays == LeapDays.UNSTATED;
+    }
+
+    public Schema with(Geometry other) {
+        return new Schema(other, timing, calendar, variables, accumulation, leapDays);
+    }
+
     public boolean isTimeless() {
         return timing == Timing.TIMELESS;
     }
@@ -47,7 +87,8 @@ public record Schema(
                 timing,
                 calendar,
                 variables.stream().map(Variable::withoutRootGroup).toList(),
-                accumulation);
+                accumulation,
+                leapDays);
     }
 
     public Optional<Variable> variable(String name) {
