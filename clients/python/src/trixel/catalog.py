@@ -57,7 +57,9 @@ class Description:
         is_swath, is_curvilinear = self.geometry == "swath", self.geometry == "curvilinear"
         first = attributes_of(dataset.metadata.attributes).get(FIRST_LONGITUDE)
         first = None if first is None else round(first * MICRO)
-        return Shape(_CALENDARS[dataset.calendar], has_time, space, axes, is_swath, is_curvilinear, first)
+        return Shape(
+            _CALENDARS[dataset.calendar], has_time, space, axes, is_swath, is_curvilinear, first, dataset.is_noleap
+        )
 
     @property
     def levels(self) -> dict[str, Level]:

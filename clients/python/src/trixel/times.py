@@ -2,11 +2,14 @@
 
 import datetime
 import re
+from calendar import isleap
 from fractions import Fraction
+from functools import cache
 from typing import Any, TypeAlias
 
 import cftime
 import numpy as np
+from numpy.typing import NDArray
 
 from trixel.errors import bad_argument
 
@@ -53,6 +56,23 @@ def iso(millis: int, calendar: str) -> str:
 def month_start(year: int, month: int, calendar: str) -> int:
     """The month may lie outside 1 to 12, and so in another year."""
     return _millis(calendar, year + (month - 1) // 12, (month - 1) % 12 + 1, 1)
+
+
+@cache
+def _leap_days() -> NDArray[np.int64]:
+    years = (year for year in range(1, 10_000) if isleap(year))
+    return np.array([f"{year:04}-02-29" for year in years], "datetime64[ms]").astype(np.int64)
+
+
+def without_leap_days(millis: int) -> int:
+    """A time on a clock that stands still on 29 February, as a `noleap` model's does."""
+    return millis - int(np.clip(millis - _leap_days(), 0, DAY).sum())
+
+
+def with_leap_days(millis: NDArray[np.int64]) -> NDArray[np.int64]:
+    """The times that `without_leap_days` was given."""
+    skipped = _leap_days() - DAY * np.arange(len(_leap_days()))
+    return millis + DAY * skipped.searchsorted(millis, "right")
 
 
 def period_of(label: object, calendar: str) -> tuple[int, int]:

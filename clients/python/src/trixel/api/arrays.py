@@ -301,7 +301,7 @@ class TimeFields:
         self.day = time._field("time", Text("day"))
         self.hour = time._field("time", Text("hour"))
         self.minute = time._field("time", Text("minute"))
-        self.dayofyear = time._field("time", Text("day_of_year"))
+        self.dayofyear = time._field("time", Text("day_of_365" if time._query.shape.is_noleap else "day_of_year"))
         self.days_in_month = time._field("time", Text("days_in_month"))
 
 

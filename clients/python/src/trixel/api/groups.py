@@ -18,7 +18,7 @@ from trixel.errors import bad_job
 from trixel.query import joining, logic, selection
 from trixel.query.area import MICRO, TURN
 from trixel.query.expression import Number, Text, call, substitute
-from trixel.query.frames import CYCLES, Classes, Degrees, Grid, Reduction, Space, Stage, Trixels
+from trixel.query.frames import CYCLES, NOLEAP_DAYS, Classes, Degrees, Grid, Reduction, Space, Stage, Trixels
 from trixel.query.grouping import Dimensions, Keys, period_named, pooling_of
 from trixel.query.model import Query
 from trixel.query.regions import regions
@@ -116,7 +116,8 @@ class GroupBy(Reductions[R], Operators[R]):
                 of = call("+", of, Number(0))
             return replace(keys, classes=(*keys.classes, Classes(key.name, of, key.kind, key.members)))
         if isinstance(key, str) and key in _CYCLES:
-            return replace(keys, cycles=(*keys.cycles, _CYCLES[key]))
+            is_noleap = key == "time.dayofyear" and self._values._query.shape.is_noleap
+            return replace(keys, cycles=(*keys.cycles, NOLEAP_DAYS if is_noleap else _CYCLES[key]))
         if isinstance(key, Space) and keys.space is None:
             return replace(keys, space=key)
         raise bad_job(

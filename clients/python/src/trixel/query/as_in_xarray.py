@@ -22,9 +22,12 @@ class Finish(NamedTuple):
     members: dict[str, list[float]]
     lacking: dict[str, list[str]]
     scalars: dict[str, Any]
+    skips_leap_days: bool = False
 
     def applied(self, result: xr.Dataset) -> xr.Dataset:
         result = result.sel({name: each for name, each in self.members.items() if name in result.dims})
+        if self.skips_leap_days and result.sizes["time"]:
+            result = result.isel(time=(result.time.dt.month != 2) | (result.time.dt.day != 29))
         for name, dimensions in self.lacking.items():
             result[name] = result[name].isel(dict.fromkeys(dimensions, 0), drop=True)
         return result.assign_coords({name: each for name, each in self.scalars.items() if name not in result.variables})
@@ -47,7 +50,7 @@ def finish_of(query: Query, coverage: Coverage) -> Finish:
             ]
         )
     }
-    return Finish(members, lacking, _single_labels(frame))
+    return Finish(members, lacking, _single_labels(frame), frame.has_periods and frame.shape.is_noleap)
 
 
 def levels_of(query: Query, coverage: Coverage) -> dict[str, Level]:

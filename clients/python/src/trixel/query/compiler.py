@@ -24,7 +24,6 @@ from trixel.query.expression import (
 )
 from trixel.query.formulas import Formulas, counted_once, members, plain, shared_masks, unmasked, unused
 from trixel.query.frames import (
-    CYCLES,
     TWIN_SUFFIX,
     Cells,
     Degrees,
@@ -187,7 +186,7 @@ class _Compiler:
 
     def _may_be_empty(self, frame: Reduction, formulas: Collection[Expression]) -> bool:
         """Whether it has a count or sum, and a group in time without cells."""
-        if not (frame.has_periods or frame.time in CYCLES) or not empty_periods.has_totals(formulas):
+        if not (frame.has_periods or frame.has_cycles) or not empty_periods.has_totals(formulas):
             return False
         return self._expects_gaps or not empty_periods.are_all_held(frame, formulas, self._coverage)
 
@@ -195,13 +194,14 @@ class _Compiler:
         self, cells: Cells, frame: Reduction, original: Reduction, formulas: Collection[Expression]
     ) -> tuple[Cells, list[Expression]]:
         """A job counts multiples from its start. If that must move back, a condition leaves out what it passes."""
-        if not frame.has_multiples or not (length := limits.period_length(frame)):
+        if not frame.has_multiples:
             return cells, []
         if (edges := limits.period_edges(original, formulas, self._coverage)) is None or not len(edges):
             return cells, []
         start, end = limits.range_of(cells, self._coverage, limits.variables_read(cells, *formulas))
         if (first := int(edges[0])) >= start:
-            return replace(cells, start=start + (first - start) % length, end=end, is_picked=False), []
+            edges = limits.even_edges(frame, first, start, start)
+            return replace(cells, start=int(edges[edges >= start][0]), end=end, is_picked=False), []
         moved = replace(cells, start=first, end=end, is_picked=False)
         own, all_steps = (limits.steps_in(each, formulas, self._coverage) for each in (cells, moved))
         assert own is not None and all_steps is not None

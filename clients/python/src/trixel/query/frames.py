@@ -34,6 +34,8 @@ CYCLES = {
         Cycle("hour", "hour_of_day", "hour", range(24)),
     )
 }
+# A job's own cycle counts 29 February, so this one is classes of its field.
+NOLEAP_DAYS = CYCLES["day_of_year"]._replace(field="day_of_365", values=range(1, 366))
 MAP = ("lat", "lon")
 SAME_CELL = (("match", "cell"),)
 TWIN_SUFFIX = "__or_gap"
@@ -56,6 +58,7 @@ class Shape(NamedTuple):
     is_swath: bool = False
     is_curvilinear: bool = False
     first_longitude: int | None = None
+    is_noleap: bool = False
 
 
 class SavedPeriods(NamedTuple):
@@ -195,6 +198,7 @@ class Reduction:
             shape = grid._replace(calendar=shape.calendar, has_time=shape.has_time, is_swath=False)
         elif isinstance(self.space, Degrees):
             shape = shape._replace(space=MAP, axes=self.space.axes())
+        shape = shape._replace(is_noleap=self.cells.source.shape.is_noleap)
         return shape._replace(space=(self.keep,)) if self.keep else shape
 
     @property
@@ -202,6 +206,10 @@ class Reduction:
         """Whether xarray has these groups too. It has no boxes, regions or classes."""
         keeps_space = not self.regrid and self.space in (None, Grid(self.cells.source))
         return keeps_space and all(classes.name in CYCLES for classes in self.classes)
+
+    @property
+    def has_cycles(self) -> bool:
+        return self.time in CYCLES or any(classes.name in CYCLES for classes in self.classes)
 
     @property
     def has_periods(self) -> bool:

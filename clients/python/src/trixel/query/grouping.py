@@ -8,7 +8,19 @@ from typing import TypeAlias
 
 from trixel.errors import bad_job
 from trixel.query.expression import OR_ZERO, Aggregate, Call, Expression, Text, all_levels, call, rewrite
-from trixel.query.frames import MAP, Cells, Classes, Cycle, Degrees, Grid, Reduction, Space, Stage, public_name
+from trixel.query.frames import (
+    MAP,
+    NOLEAP_DAYS,
+    Cells,
+    Classes,
+    Cycle,
+    Degrees,
+    Grid,
+    Reduction,
+    Space,
+    Stage,
+    public_name,
+)
 from trixel.query.model import Pooling, Query
 from trixel.query.selection import check_dimensions
 
@@ -80,8 +92,9 @@ def _reduction(cells: Cells, keys: Keys, pooled: set[str], named: frozenset[str]
     if "time" in keys.replaced() and not shape.has_time:
         raise bad_job("These values have no time to be grouped by.")
     # A job has one grouping in time. Further cycles are classes of their time field.
-    cycles = list(keys.cycles)
-    time = keys.period or (cycles.pop(0).dimension if cycles else "step" if keeps_steps else None)
+    own = next((cycle for cycle in keys.cycles if cycle != NOLEAP_DAYS and not keys.period), None)
+    cycles = [cycle for cycle in keys.cycles if cycle is not own]
+    time = keys.period or (own.dimension if own else "step" if keeps_steps else None)
     classes = (
         *(Classes(cycle.dimension, Text(cycle.field), "values", cycle.values) for cycle in cycles),
         *keys.classes,

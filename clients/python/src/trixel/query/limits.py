@@ -156,11 +156,13 @@ def _extremes(cells: Cells, swath: Stored, coverage: Coverage) -> Times:
     return np.array([held[0], held[1] - 1] if is_whole else coverage.extremes(swath, start, end, box), np.int64)
 
 
-def period_length(reduction: Reduction) -> int | None:
-    """None unless all its periods are as long."""
-    if reduction.has_multiples:
-        return times.duration_millis(str(reduction.time))
-    return {"day": times.DAY, "hour": times.HOUR}.get(str(reduction.time))
+def even_edges(reduction: Reduction, origin: int, first: int, last: int) -> Times:
+    """Of the periods of days or hours, counted from an origin, that hold the times from `first` to `last`."""
+    length = times.duration_millis({"day": "1d", "hour": "1h"}.get(period := str(reduction.time), period))
+    if is_noleap := reduction.shape.is_noleap:
+        origin, first, last = map(times.without_leap_days, (origin, first, last))
+    edges = np.arange(first - (first - origin) % length, last + length + 1, length)
+    return times.with_leap_days(edges) if is_noleap else edges
 
 
 def period_edges(reduction: Reduction, formulas: Collection[Expression], coverage: Coverage) -> Times | None:
@@ -168,10 +170,9 @@ def period_edges(reduction: Reduction, formulas: Collection[Expression], coverag
     if (steps := steps_in(reduction.cells, formulas, coverage)) is None or not len(steps):
         return steps
     first, last = int(steps[0]), int(steps[-1])
-    if length := period_length(reduction):
+    if reduction.has_multiples or reduction.time in ("day", "hour"):
         origin = coverage.saved_origin(reduction) if reduction.has_multiples else None
-        first -= (first - (_midnight(first) if origin is None else origin)) % length
-        return np.arange(first, last + length + 1, length)
+        return even_edges(reduction, _midnight(first) if origin is None else origin, first, last)
     edges = list(period_around(first, reduction))
     while edges[-1] <= last:
         edges.append(period_around(edges[-1], reduction)[1])
@@ -193,9 +194,9 @@ def period_around(time: int, reduction: Reduction) -> tuple[int, int]:
 def period_long_before(start: int, reduction: Reduction) -> tuple[int, int]:
     """A range cannot be empty. A stage that is to have no periods gets this one, which no reader selects."""
     time = times.month_start(_LONG_AGO, 1, reduction.shape.calendar)
-    if length := period_length(reduction):
-        time -= (time - start) % length if reduction.has_multiples else 0
-        return time, time + length
+    if reduction.has_multiples:
+        first, last = even_edges(reduction, start, time, time).tolist()
+        return first, last
     return period_around(time, reduction)
 
 

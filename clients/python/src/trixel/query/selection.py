@@ -54,7 +54,7 @@ def _single_time(cells: Cells, label: Any, coverage: Coverage) -> int | None:
     start, end = times.period_of(label, shape.calendar)
     if not isinstance(label, str):
         return start if end == start + 1 else None
-    if shape.is_swath or shape.calendar != times.STANDARD or end - start > times.DAY:
+    if shape.is_swath or shape.is_noleap or shape.calendar != times.STANDARD or end - start > times.DAY:
         return None
     if isinstance(cells.source, Stored) and not len(coverage.steps(cells.source, ())):
         return None
