@@ -175,7 +175,9 @@ public final class DatasetWire {
             message.addDimensionsBuilder()
                     .setName(dimension.name())
                     .addAllValues(dimension.values())
-                    .setMeaning(dimension.meaning());
+                    .setMeaning(dimension.meaning())
+                    .addAllLabels(dimension.labels())
+                    .setTimeKind(dimension.timeKind());
         }
         for (Variable.ScalarCoordinate scalar : variable.scalars()) {
             message.addScalarsBuilder().setName(scalar.name()).setValue(scalar.value());
@@ -186,7 +188,11 @@ public final class DatasetWire {
     private static Variable decode(DatasetProto.Variable message) {
         List<Variable.Dimension> dimensions = message.getDimensionsList().stream()
                 .map(dimension -> new Variable.Dimension(
-                        dimension.getName(), List.copyOf(dimension.getValuesList()), dimension.getMeaning()))
+                        dimension.getName(),
+                        List.copyOf(dimension.getValuesList()),
+                        dimension.getMeaning(),
+                        List.copyOf(dimension.getLabelsList()),
+                        dimension.getTimeKind()))
                 .toList();
         List<Variable.ScalarCoordinate> scalars = message.getScalarsList().stream()
                 .map(scalar -> new Variable.ScalarCoordinate(scalar.getName(), scalar.getValue()))

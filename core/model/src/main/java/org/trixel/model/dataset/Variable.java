@@ -1,8 +1,12 @@
 package org.trixel.model.dataset;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A quantity that every cell of a dataset has. Its units are empty if the file names none. */
@@ -78,11 +82,50 @@ public record Variable(
     /**
      * A dimension beyond space and time, such as pressure level. Without a coordinate, its values are 0, 1, ...
      *
-     * @param meaning the units of the values, or the labels that they stand for; empty if the file gives neither
+     * @param meaning the units of the values, or the labels that they stand for, cut short if they are long; empty if the
+     *     file gives neither
+     * @param labels none, or the text of each value. A dataset from before format 9 has none, so read {@link #texts}.
+     * @param timeKind {@link #TIMEDELTA}, or the calendar if the values are dates; otherwise empty
      */
-    public record Dimension(String name, List<Double> values, String meaning) {
+    public record Dimension(String name, List<Double> values, String meaning, List<String> labels, String timeKind) {
+        /** The values are marked as xarray's durations. */
+        public static final String TIMEDELTA = "timedelta";
+
+        private static final String BETWEEN_LABELS = ", ";
+        private static final String CUT_SHORT = "... #";
+
+        public Dimension {
+            checkArgument(
+                    labels.isEmpty() || labels.size() == values.size(), "A dimension needs one label for each value");
+        }
+
+        public Dimension(String name, List<Double> values, String meaning) {
+            this(name, values, meaning, List.of(), "");
+        }
+
         public Dimension(String name, List<Double> values) {
             this(name, values, "");
+        }
+
+        /** Whether the values only number labels of text, be those known in full or not. */
+        public boolean isText() {
+            return !labels.isEmpty()
+                    || ((meaning.contains(BETWEEN_LABELS) || meaning.contains(CUT_SHORT))
+                            && IntStream.range(0, values.size()).allMatch(level -> values.get(level) == level));
+        }
+
+        /** Its labels, or else those that its meaning lists, if that is whole and can be read only one way. */
+        public List<String> texts() {
+            if (!labels.isEmpty() || !isText() || meaning.contains(CUT_SHORT)) {
+                return labels;
+            }
+            List<String> listed = Splitter.on(BETWEEN_LABELS).splitToList(meaning);
+            return listed.size() == values.size() ? listed : List.of();
+        }
+
+        /** Empty if it has none. */
+        public String units() {
+            return isText() ? "" : meaning;
         }
     }
 

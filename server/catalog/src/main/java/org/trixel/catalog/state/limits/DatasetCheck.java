@@ -151,6 +151,10 @@ public final class DatasetCheck {
                         + heapBytes(dimension.meaning())
                         + (long) HEAP_BYTES_A_DIMENSION_VALUE
                                 * dimension.values().size();
+                bytes += dimension.timeKind().length();
+                for (String label : dimension.labels()) {
+                    bytes += heapBytes(label);
+                }
             }
             for (Variable.ScalarCoordinate scalar : variable.scalars()) {
                 bytes += heapBytes(scalar.name()) + heapBytes(scalar.value());
@@ -239,7 +243,11 @@ public final class DatasetCheck {
             }
             checkLabel("name", variable.name());
             checkLabel("units", variable.units());
-            variable.dimensions().forEach(dimension -> checkLabel("dimension's name", dimension.name()));
+            for (Variable.Dimension dimension : variable.dimensions()) {
+                checkLabel("dimension's name", dimension.name());
+                checkLabel("dimension's calendar", dimension.timeKind());
+                dimension.labels().forEach(label -> checkLabel("dimension's label", label));
+            }
             long its = variable.dimensions().stream()
                     .mapToLong(dimension -> dimension.values().size())
                     .reduce(1, LongMath::saturatedMultiply);
