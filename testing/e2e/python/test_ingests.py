@@ -142,7 +142,7 @@ def test_omitted_limits_are_the_coverage_at_the_jobs_snapshot(cluster, store):
 
 def test_sums_that_are_stamped_at_their_end_are_all_covered(store):
     store.ingest("stamped", data := monthly_sums(), create=True)
-    result = store["stamped"].pr.resample(time="MS").sum().compute()
+    result = store["stamped"].pr.resample(time="MS").sum(min_count=1).compute()
     assert result.time.dt.month.values.tolist() == [1, 2, 3]
     np.testing.assert_array_equal(result, data.pr)
 

@@ -200,6 +200,7 @@ class Submission:
             and query.entries == compiler.entries_of(job)
             and len(job.files) < 2
             and catalog.may_reuse
+            and not (saved and saved.has_changed_formulas)
         ):
             self._request.text, self._request.regions = job.text, job.files[0][1] if job.files else ""
         else:

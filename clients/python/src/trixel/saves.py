@@ -63,11 +63,12 @@ class SavedCoverage(PinnedCoverage):
         self._name = name
         self._query = query
         self._heeds_notes = True
+        self.has_changed_formulas = False
 
     def to_job(self) -> compiler.Compiled:
         """A dataset keeps its formulas, if they give the same values, or date from before its inputs had notes."""
         compiled = compiler.to_job(self._query, self, is_saved=True, expects_gaps=True)
-        if not self._parts or _formulas(self._with_twins(compiled.job)) == _formulas(self._parts[0]):
+        if not self._parts or _formulas(self._as_first_saved(compiled.job)) == _formulas(self._parts[0]):
             return compiled
         for self._heeds_notes, expects_gaps in (True, False), (False, True), (False, False):
             other = compiler.to_job(self._query, self, is_saved=True, expects_gaps=expects_gaps)
@@ -75,12 +76,15 @@ class SavedCoverage(PinnedCoverage):
                 return other
         return compiled
 
-    def _with_twins(self, job: dict[str, Any]) -> dict[str, Any]:
-        """Changes the job to write a variable's twin too, if the twin has the very formula that the job has."""
-        first = self._parts[0]["compute"]
+    def _as_first_saved(self, job: dict[str, Any]) -> dict[str, Any]:
+        """Changes the job to write a variable's twin too, and to keep the gaps that `to_job` need not have."""
+        first, is_written = self._parts[0]["compute"], isinstance(self._query.frame, written.WrittenJob)
         for name, formula in list(job["compute"].items()):
-            if first.get(name + TWIN_SUFFIX) == formula:
-                job["compute"] |= {name: first[name], name + TWIN_SUFFIX: formula}
+            own = {key: first[key] for key in (name, name + TWIN_SUFFIX) if key in first}
+            read = own.get(name + TWIN_SUFFIX, own.get(name))
+            if read in (formula, is_written and f"if(count(1) > 0, {formula}, null)") and own != {name: formula}:
+                job["compute"] |= own
+                self.has_changed_formulas = True
         return job
 
     def saved_periods(self, dataset: Stored) -> SavedPeriods | None:

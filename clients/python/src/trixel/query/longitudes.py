@@ -37,7 +37,9 @@ def completed(cells: Cells, west: int | None, east: int | None, coverage: Covera
     known = [first + (each - first) % TURN for each in shape.axes.longitudes if arc.holds(each)]
     inside = [each for each in known if (west is None or west <= each) and (east is None or each <= east)]
     is_labelled_so = all(first <= end <= first + TURN for end in (west, east) if end is not None)
-    return (min(inside), max(inside)) if inside and is_labelled_so else (west, east)
+    if not (inside and is_labelled_so):
+        return west, east
+    return (min(inside), east) if west is None else (west, max(inside))
 
 
 def _closed_slices(cells: Cells) -> Iterator[tuple[int | None, int | None]]:
