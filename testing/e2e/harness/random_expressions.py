@@ -3,6 +3,8 @@
 from .fields import NAMES
 
 _NUMBERS = ["0", "1", "2", "0.1", "-3", "2.5", "273.15", "1e-3", "1e300", "128"]
+# The same as `lon`, which could not be compared with the larger of those numbers.
+_LON = "least(lon, 180)"
 _COMPARISONS = ["==", "!=", "<", "<=", ">", ">="]
 _FORMS = [
     *(f"{{}} {operator} {{}}" for operator in "+-*/"),
@@ -35,7 +37,7 @@ class Expressions:
 
     def value(self, depth):
         if depth == 0:
-            return self.random.choices([self.variable(), self.random.choice(_NUMBERS), "lat", "lon"], [12, 4, 1, 1])[0]
+            return self.random.choices([self.variable(), self.random.choice(_NUMBERS), "lat", _LON], [12, 4, 1, 1])[0]
         return _fill(self.random.choice(_FORMS), lambda: self.value(self.random.randrange(depth)))
 
     def condition(self):

@@ -238,7 +238,8 @@ final class RandomJobs {
                     : "%s(%s, %s)".formatted(pick("mod", "atan2"), number(depth - 1), number(depth - 1));
         }
         if (depth == 0) {
-            return random.nextInt(4) > 0 ? variable() : pick("lat", "lon", "0", "2", "0.1", "1e300");
+            // A bare longitude could not be compared with 1e300.
+            return random.nextInt(4) > 0 ? variable() : pick("lat", "least(lon, 180)", "0", "2", "0.1", "1e300");
         }
         String x = number(depth - 1);
         return switch (random.nextInt(9)) {

@@ -105,7 +105,14 @@ final class JobBinder {
         }
         checkNamesInResult(grouping);
         spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));
-        return new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
+        Job job = new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
+        if (!spec.formats().isBeforeFormat9() && LongitudeRange.isPassedBy(job)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_JOB,
+                    "The job compares or bins 'lon' by a longitude outside -180 to 180, which no cell has. For"
+                            + " longitudes from 0 to 360, write mod(lon, 360) wherever it has lon.");
+        }
+        return job;
     }
 
     private void checkNamesInResult(Grouping grouping) {

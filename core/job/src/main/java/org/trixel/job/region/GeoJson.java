@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,6 +52,8 @@ record GeoJson(
     private static final JsonFactory JSON = JsonFactory.builder()
             // Otherwise the factory keeps the keys of every file that it has read.
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            // Python writes a missing number among the properties as NaN.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(64)
@@ -137,7 +140,9 @@ record GeoJson(
 
         private String label() throws IOException {
             parser.skipChildren();
-            String label = Ascii.truncate(parser.getValueAsString(""), MAX_NAME, "");
+            String text = parser.getValueAsString("");
+            boolean isMissing = parser.currentToken().isNumeric() && text.equals("NaN");
+            String label = isMissing ? "" : Ascii.truncate(text, MAX_NAME, "");
             MemoryAccount.current().add(MemoryUse.REGIONS, 2L * label.length());
             return label;
         }
@@ -180,7 +185,7 @@ record GeoJson(
                 parser.skipChildren(); // Heights do not matter.
             }
             // A little slack, since outlines are often drawn past a pole so as to hold it.
-            if (Math.abs(longitude) > 540 || Math.abs(latitude) > 91) {
+            if (!(Math.abs(longitude) <= 540 && Math.abs(latitude) <= 91)) {
                 throw problem("[%s, %s] is not [longitude, latitude]".formatted(longitude, latitude));
             }
             return new double[] {longitude, latitude};

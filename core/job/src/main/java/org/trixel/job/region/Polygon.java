@@ -25,6 +25,7 @@ final class Polygon {
     private final int west;
     private final int east;
 
+    private final boolean hasDoubtfulTurn;
     private final List<Polygon> holes;
     private final LatitudeIndex holesByLatitude;
 
@@ -46,6 +47,7 @@ final class Polygon {
         this.north = isFlat ? 0 : Ints.max(norths);
         this.west = isFlat ? 0 : Ints.min(longitudes);
         this.east = isFlat ? 0 : Ints.max(longitudes);
+        this.hasDoubtfulTurn = rings.stream().anyMatch(WholeTurns::areInDoubt);
         this.holes = List.of();
         this.holesByLatitude = NO_HOLES;
     }
@@ -58,10 +60,16 @@ final class Polygon {
         north = outline.north;
         west = outline.west;
         east = outline.east;
+        hasDoubtfulTurn = outline.hasDoubtfulTurn || holes.stream().anyMatch(Polygon::hasDoubtfulTurn);
         this.holes = holes;
         holesByLatitude = new LatitudeIndex(
                 holes.stream().mapToInt(Polygon::south).toArray(),
                 holes.stream().mapToInt(Polygon::north).toArray());
+    }
+
+    /** See {@link WholeTurns}. */
+    boolean hasDoubtfulTurn() {
+        return hasDoubtfulTurn;
     }
 
     /** They may overlap each other, and reach out of it. */

@@ -115,6 +115,16 @@ public record RegionFile(List<String> names, RegionIndex index) {
         for (int region = 0; region < features.size(); region++) {
             collect(features.get(region), region, formats, polygons);
         }
+        for (Polygon polygon : polygons) {
+            if (polygon.hasDoubtfulTurn() && !formats.isBeforeFormat9()) {
+                throw new IOException(
+                        ("feature %d has an edge that spans 360 degrees of longitude, which may mean right round the globe or no"
+                                        + " distance at all. To take in a pole, close the ring through it, as with [180, -90], [-180, -90]."
+                                        + " To cross the antimeridian, cut the shape there, or let its longitudes run on past 180."
+                                        + " To go right round, add a corner halfway along the edge")
+                                .formatted(polygon.region()));
+            }
+        }
         return new RegionFile(names, new RegionIndex(polygons));
     }
 
@@ -171,7 +181,7 @@ public record RegionFile(List<String> names, RegionIndex index) {
         return outline.less(holes);
     }
 
-    /** An edge of a whole turn closes a band or a cap, and can mean nothing else. */
+    /** Edges of a whole turn are left to {@link WholeTurns}. */
     private static void checkEdges(int[] ring, int region) throws IOException {
         for (int at = 1; at < ring.length; at += 2) {
             int from = ring[at];

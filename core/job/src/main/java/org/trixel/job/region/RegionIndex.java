@@ -53,6 +53,11 @@ public final class RegionIndex {
         return polygons.stream().anyMatch(polygon -> polygon.north() >= NORTH_POLE);
     }
 
+    /** Whether a ring may take -180 and 180 for one place. Only a job at a snapshot before format 9 can have one. */
+    public boolean hasDoubtfulTurn() {
+        return polygons.stream().anyMatch(Polygon::hasDoubtfulTurn);
+    }
+
     /** Roughly, in the heap. */
     public long bytesHeld() {
         return bytesHeld;

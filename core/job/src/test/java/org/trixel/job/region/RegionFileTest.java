@@ -118,6 +118,43 @@ class RegionFileTest {
                 .hasMessageContaining("antimeridian");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[-180, -70], [-60, -65], [60, -75], [180, -70], [-180, -70]",
+                "[0, 70], [120, 75], [240, 75], [360, 71]",
+                "[-180, 60], [0, 60], [180, 60]",
+                "[-180, -70], [-60, -65], [60, -75], [180, -70], [180, -71], [-180, -71]",
+                "[170, 0], [180, 0], [-180, 0], [-170, 0], [-170, 9], [-180, 9], [180, 9], [170, 9]",
+                "[-170, 0], [-170, 9], [0, 9], [170, 9], [170, 0], [0, 0]], [[-180, 4], [0, 5], [180, 4]"
+            })
+    void refusesARingThatMayTakeBothEndsOfTheMapForOnePlace(String ring) {
+        String text = "{\"type\": \"Polygon\", \"coordinates\": [[" + ring + "]]}";
+        assertThatThrownBy(() -> read(text)).hasMessageContaining("close the ring through it");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[-180, -70], [-60, -65], [60, -75], [180, -70], [180, -90], [-180, -90], [-180, -70]",
+                "[-180, -70], [-60, -65], [60, -75], [180, -70], [180, -85], [180, -85], [-180, -85]",
+                "[-181, -82], [181, -82], [181, 5], [-181, 5]",
+                "[0, -89], [360, -85], [360, 9], [0, 5], [0, -89]",
+                "[-180, -90], [180, -90], [0, 0]"
+            })
+    void aBandOrACapMayHaveEdgesOfAWholeTurn(String ring) {
+        assertThat(at(read("{'type': 'Polygon', 'coordinates': [[" + ring + "]]}"), -80e6, 10e6))
+                .containsExactly(0);
+    }
+
+    @Test
+    void notANumberIsAMissingPropertyButNoPosition() {
+        String text = "{'type': 'Feature', 'id': 4, 'properties': {'area': Infinity, 'name': NaN}, 'geometry':"
+                + " {'type': 'Polygon', 'coordinates': [[[0, 0], [9, 0], [9, %s]]]}}";
+        assertThat(read(text.formatted("9")).names()).containsExactly("4");
+        assertThatThrownBy(() -> read(text.formatted("NaN"))).hasMessageContaining("is not [longitude, latitude]");
+    }
+
     @Test
     void bothRemediesForALongEdgeWork() {
         RegionFile file = read("""

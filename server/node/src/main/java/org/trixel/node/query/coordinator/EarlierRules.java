@@ -3,6 +3,7 @@ package org.trixel.node.query.coordinator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.trixel.job.Job;
+import org.trixel.job.LongitudeRange;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.StampRule;
 import org.trixel.job.join.Join;
@@ -13,7 +14,7 @@ final class EarlierRules {
     private EarlierRules() {}
 
     static List<String> warningsFor(JobPlan plan) {
-        if (!plan.job().formats().isBeforeFormat8()) {
+        if (!plan.job().formats().isBeforeFormat9()) {
             return List.of();
         }
         return plan.withInputs().stream()
@@ -28,6 +29,16 @@ final class EarlierRules {
     private static Stream<String> differences(JobPlan plan) {
         Job job = plan.job();
         Stream.Builder<String> found = Stream.builder();
+        if (LongitudeRange.isPassedBy(job)) {
+            found.add("'lon' is compared with a longitude outside -180 to 180, which no cell has; write mod(lon, 360)");
+        }
+        if (job.spaceGroups() instanceof SpaceGroups.Regions regions
+                && regions.index().hasDoubtfulTurn()) {
+            found.add("a region's edge from longitude 180 to -180 is drawn right across the map");
+        }
+        if (!job.formats().isBeforeFormat8()) {
+            return found.build();
+        }
         if (job.regridsLoneColumnBilinearly()) {
             found.add("bilinear regridding counts each cell of '%s' twice"
                     .formatted(job.driver().name()));
