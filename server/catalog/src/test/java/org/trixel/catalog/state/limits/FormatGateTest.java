@@ -28,7 +28,7 @@ import org.trixel.protocol.v1.FormatProto;
 class FormatGateTest {
     /** The lists never change. Command.Finalize is in them since it is the way out of their formats. */
     @ParameterizedTest
-    @ValueSource(ints = {6, 7})
+    @ValueSource(ints = {6, 7, 8})
     void whateverWasAddedToTheLogHasAMark(int format) throws IOException {
         Map<String, Set<Integer>> unmarked = new TreeMap<>();
         gather(Entry.getDescriptor(), format, unmarked);
