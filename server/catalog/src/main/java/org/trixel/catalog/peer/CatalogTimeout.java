@@ -18,6 +18,12 @@ public final class CatalogTimeout {
         this.indexAtStart = logIndex.getAsLong();
     }
 
+    /** For a wait that this node cut short, which says nothing about the voters. */
+    static TrixelException nodeIsStopping() {
+        return new TrixelException(
+                ErrorCode.CATALOG_UNAVAILABLE, "This node is stopping. Try again at another, or once it is back.");
+    }
+
     public TrixelException describe() {
         boolean hasMoved = logIndex.getAsLong() > indexAtStart;
         String cause = hasMoved

@@ -71,7 +71,10 @@ public final class CommandWriter {
         try {
             LeaderBackoff backoff = new LeaderBackoff();
             while (!outcome.isDone()) {
-                if (idleTimeout.isOver() || threads.isShutdown()) {
+                if (threads.isShutdown()) {
+                    throw CatalogTimeout.nodeIsStopping();
+                }
+                if (idleTimeout.isOver()) {
                     throw failure.describe();
                 }
                 Optional<WriteRoute> route = logLearner.route().filter(backoff::allows);

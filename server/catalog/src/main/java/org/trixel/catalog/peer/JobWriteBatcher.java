@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 
@@ -65,7 +66,13 @@ public final class JobWriteBatcher {
         try {
             enqueue(waiter);
             waiter.written().get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException | ExecutionException | RejectedExecutionException e) {
+        } catch (RejectedExecutionException e) {
+            throw CatalogTimeout.nodeIsStopping().causedBy(e);
+        } catch (TimeoutException | ExecutionException e) {
+            // Nothing else interrupts a write that jobs share.
+            if (e.getCause() instanceof TrixelException cause && cause.code() == ErrorCode.CANCELLED) {
+                throw CatalogTimeout.nodeIsStopping().causedBy(e);
+            }
             throw failure.describe().causedBy(e);
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();

@@ -3,6 +3,7 @@ package org.trixel.catalog.peer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +46,24 @@ class JobWriteBatcherTest {
                 firstApplied.complete(null);
             }
             first.get();
+        }
+    }
+
+    @Test
+    void aNodeThatStopsBlamesNoVoters() {
+        ExecutorService threads = Executors.newCachedThreadPool();
+        JobWriteBatcher writes = new JobWriteBatcher(
+                (_, _) -> {
+                    threads.shutdownNow();
+                    throw TrixelException.interrupted();
+                },
+                () -> 0,
+                threads);
+        for (String write : List.of("under way", "later")) {
+            assertThatThrownBy(() -> writes.write(Optional.empty(), TIMEOUT))
+                    .as(write)
+                    .hasMessageContaining("is stopping")
+                    .hasMessageNotContaining("recover");
         }
     }
 
