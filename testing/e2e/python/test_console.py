@@ -31,10 +31,19 @@ def cluster_options():
     return {"sites": 2, "nodes_per_site": 1}
 
 
+def polar_grid(size):
+    """The pole is a cell's centre if the size is odd, and otherwise a corner."""
+    y, x = np.mgrid[:size, :size] - (size - 1) / 2
+    lat, lon = 90 - 16 * np.hypot(x, y), np.degrees(np.arctan2(y, x)) + 20
+    positions = {"lat": (("y", "x"), lat, LATITUDE), "lon": (("y", "x"), lon, LONGITUDE)}
+    return xr.Dataset({"v": (("y", "x"), x + 3 * y)}, positions)
+
+
 @pytest.fixture(scope="module")
 def data():
     y, x = np.mgrid[:12, :20]
     sheared = {"lat": (("y", "x"), y + x / 4, LATITUDE), "lon": (("y", "x"), 170 + x - y / 4, LONGITUDE)}
+    skewed = {"lat": (("y", "x"), 40.0 + y, LATITUDE), "lon": (("y", "x"), 100 + x + 2.5 * y, LONGITUDE)}
     places = np.random.default_rng(1).uniform(-1, 1, (2, 20))
     scattered = {"lat": ("s", 60 * places[0], LATITUDE), "lon": ("s", 170 * places[1], LONGITUDE)}
     ends = pd.to_datetime(["2015-02-01", "2015-03-01"])
@@ -46,6 +55,9 @@ def data():
         "globe": grid(1, ["v"], np.arange(-89, 90, 2), np.arange(-179, 180, 2)),
         "pacific": grid(2, ["v"], np.arange(-10, 11, 2), np.arange(160, 201, 2)),
         "sea": xr.Dataset({"v": (("y", "x"), 1.0 * x)}, sheared),
+        "skewed": xr.Dataset({"v": (("y", "x"), 1.0 * ((7 * x + 3 * y) % 11))}, skewed),
+        "odd_cap": polar_grid(7),
+        "even_cap": polar_grid(8),
         "stations": xr.Dataset({"v": ("s", np.arange(20.0))}, scattered),
         "uneven": grid(5, ["v"], [0, 0.5, 1], [0, 1, 2, 3, 4, 10, 11, 12]).fillna(1),
         "gappy": grid(3, ["v"], [0, 1], [0, 1], time=pd.date_range("2015-01-01", periods=11)[[0, 1, 2, 9, 10]]),
@@ -215,6 +227,52 @@ def test_a_grid_across_the_date_line_is_drawn_only_there(page, store, dataset):
     assert_drawn(places)
     assert all(np.isclose(result, place.read, rtol=1e-5).any() for place in places)
     assert np.corrcoef([(place.x, place.read) for place in places], rowvar=False)[0, 1] > 0.99
+
+
+@pytest.mark.parametrize("dataset", ["skewed", "odd_cap", "even_cap"])
+def test_the_pointer_reads_the_cell_that_is_painted_under_it(page, dataset):
+    draw(page, dataset, f"max({dataset}.v)", grid=dataset)
+    places = survey(page)
+    assert_drawn([place for place in places if place.drawn is not None])
+    assert [place for place in places if place.drawn is None and not np.isnan(place.read)] == []
+
+
+@pytest.mark.parametrize("dataset", ["odd_cap", "even_cap"])
+def test_a_grid_that_holds_a_pole_is_painted_all_round_it(page, dataset):
+    draw(page, dataset, f"max({dataset}.v)", grid=dataset)
+    places = [place for place in survey(page) if place.drawn is not None]
+    top = [place for place in places if place.y == min(each.y for each in places)]
+    assert len(top) > 35 and len({place.read for place in top}) == (1 if dataset == "odd_cap" else 4)
+
+
+def test_a_reload_keeps_the_text_that_began_as_an_example(page):
+    page.get_by_role("link", name="Start a job").click()
+    page.get_by_label("Job").fill("from: mine")
+    page.reload()
+    expect(page.get_by_label("Job")).to_have_value("from: mine", timeout=10_000)
+
+
+def test_a_double_click_starts_one_job(page):
+    submissions = []
+    page.on("request", lambda request: request.url.endswith("/Submit") and submissions.append(request))
+    page.get_by_role("link", name="New job").click()
+    page.get_by_role("textbox").fill(json.dumps(JOB))
+    page.get_by_role("button", name="Run").dblclick()
+    expect(fact(page, "Job")).to_be_visible()
+    assert len(submissions) == 1
+
+
+def test_a_lone_value_has_its_date_and_units(page, data):
+    run(page, time=["2015-01-30", "2015-01-31"], group={"time": "day"})
+    expect(fact(page, "time")).to_have_text("2015-01-30")
+    expect(fact(page, "top")).to_have_text(re.compile(rf"[\d.]+ {re.escape(data['rain'].rate.units)}"))
+
+
+def test_the_pointer_reads_a_series(page, store):
+    run(page, group={"time": "day"})
+    page.locator("svg.chart").hover()
+    expected = store.query(JOB | {"group": {"time": "day"}}).compute().n.sel(time="2015-01-31").item()
+    expect(page.locator(".reading")).to_have_text(f"2015-01-31: {expected:.0f}")
 
 
 @pytest.mark.parametrize("patch", [0, 500, -130_000_000])

@@ -9,6 +9,7 @@ export function element(tag, properties = {}, ...children) {
 export const panel = (title, ...children) => element("section", {}, element("h2", {}, title), ...children);
 export const sized = (className, section) => Object.assign(section, { className });
 export const note = (text) => element("p", { className: "note" }, text);
+export const age = () => note(`As of ${new Date().toLocaleTimeString()}. Reload the page for newer figures.`);
 export const controls = (...children) => element("div", { className: "controls" }, ...children);
 export const button = (text, onclick, className = "") => element("button", { onclick, className }, text);
 export const verdict = (isGood, text) => element("span", { className: isGood ? "good" : "bad" }, text);

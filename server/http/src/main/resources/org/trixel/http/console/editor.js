@@ -19,7 +19,12 @@ compute:
 `;
 
 export async function editorPage(page, dataset) {
-  const value = dataset ? exampleFor(await describeDataset(dataset)) : (sessionStorage.getItem("job") ?? EXAMPLE);
+  if (dataset) {
+    sessionStorage.setItem("job", exampleFor(await describeDataset(dataset)));
+    // Otherwise a reload, or going back, would put the example over the user's text.
+    history.replaceState(history.state, "", "#editor");
+  }
+  const value = sessionStorage.getItem("job") ?? EXAMPLE;
   const oninput = () => sessionStorage.setItem("job", text.value);
   const text = element("textarea", { value, rows: 12, spellcheck: false, ariaLabel: "Job", oninput });
   const [counters, picture, address] = [element("div"), element("div", {}, note("Run a job to see its result here.")), element("div")];
@@ -32,9 +37,11 @@ export async function editorPage(page, dataset) {
     for (const part of [counters, picture, address]) part.replaceChildren();
   }
 
-  async function run() {
+  async function run({ detail: clicks, target }) {
+    if (clicks > 1) return;
     clear();
-    const { job, zarrUrl } = await call("Submit", { ...submission(), detached: true });
+    target.disabled = true;
+    const { job, zarrUrl } = await call("Submit", { ...submission(), detached: true }).finally(() => (target.disabled = false));
     address.replaceChildren(controls(button("Copy Zarr address", () => navigator.clipboard.writeText(zarrUrl))));
     Object.assign(cancel, { hidden: false, onclick: () => call("CancelJob", { job, ...TIMEOUT }) });
     await follow(job, counters, picture).finally(() => (cancel.hidden = true));

@@ -1,7 +1,7 @@
 // A map with coastlines that can be dragged and zoomed, and its colour scale.
 import { element } from "./dom.js";
 import { tick } from "./format.js";
-import { GLOBE, near } from "./shapes.js";
+import { GLOBE, holds, near } from "./shapes.js";
 
 const [WIDTH, HEIGHT] = [1600, 800];
 const COASTLINES = await d3.json("console/coastlines.json");
@@ -71,7 +71,7 @@ const pixelOf = (x) => x.invert(1) - x.invert(0);
 
 /** What lies across the map's edge is painted on both sides, and nothing is too small to get a pixel. */
 function painter(context, x, y, middle) {
-  const turns = (west, east) => [-360, 0, 360].filter((turn) => east + turn > middle - 180 && west + turn < middle + 180);
+  const turns = (west, east) => [-720, -360, 0, 360, 720].filter((turn) => east + turn > middle - 180 && west + turn < middle + 180);
 
   function fillBox([south, north], [west, east], colour) {
     context.fillStyle = colour;
@@ -110,7 +110,7 @@ export function shapeLayer(rings, values, format) {
     values.forEach((value, i) => Number.isNaN(value) || fillRing(rings[i], colours(value)));
   }
   function describe(place) {
-    const found = rings.findLastIndex((ring) => d3.polygonContains(ring, place));
+    const found = rings.findLastIndex((ring) => holds(ring, place));
     return found < 0 ? "" : format(values[found]);
   }
   return { paint, describe, colours };

@@ -1,6 +1,6 @@
 // The federation's sites, nodes and links.
 import { call, request } from "./api.js";
-import { facts, note, panel, sized, table, verdict } from "./dom.js";
+import { age, facts, note, panel, sized, table, verdict } from "./dom.js";
 import * as format from "./format.js";
 
 const CLASSES = ["job", "ingest", "repair"];
@@ -18,7 +18,7 @@ export async function nodesPage(page) {
   });
   const sites = d3.groups(status.nodes, (node) => node.site);
   page.append(
-    sized("full", panel("Federation", summary)),
+    sized("full", panel("Federation", summary, age())),
     ...sites.map(([site, nodes]) => panel(site, table(["Node", "Catalog", "State", "Stored"], nodes.map(nodeRow)))),
     sized("full", links(metrics, sites)),
   );

@@ -9,7 +9,7 @@ const MAX_ROWS = 500;
 export function plot(result) {
   const { axes, entries } = result;
   if (entries[0].values.length === 0) return note("The result has no groups.");
-  if (entries[0].values.length === 1) return facts(Object.fromEntries(entries.map(({ name, values }) => [name, format.number(values[0])])));
+  if (entries[0].values.length === 1) return loneGroup(result);
 
   const view = viewOf(result);
   const picked = new Map(axes.filter((axis) => !view.axes.includes(axis)).map((axis) => [axis, 0]));
@@ -17,8 +17,7 @@ export function plot(result) {
   let entry = entries[0];
 
   function update() {
-    const units = entry.attributes.get("units");
-    caption.textContent = entry.attributes.get("long_name") + (units && units !== "1" ? ` (${units})` : "");
+    caption.textContent = entry.attributes.get("long_name") + (unitsOf(entry) && ` (${unitsOf(entry)})`);
     view.show(sliceOf(entry.values, axes, picked));
   }
 
@@ -38,6 +37,14 @@ export function plot(result) {
   });
   update();
   return element("div", {}, controls(variable, ...[...picked.keys()].map(slider)), caption, view.node);
+}
+
+const unitsOf = ({ attributes }) => (attributes.get("units") ?? "").replace(/^1$/, "");
+
+function loneGroup({ axes, entries }) {
+  const where = axes.map((axis) => [axis.name, axis.label(0)]);
+  const values = entries.map((entry) => [entry.name, `${format.number(entry.values[0])} ${unitsOf(entry)}`.trim()]);
+  return facts(Object.fromEntries([...where, ...values]));
 }
 
 function sliceOf(values, axes, picked) {
@@ -68,6 +75,23 @@ function trixelView(axis) {
 
 const readingOf = (lat, lon, value) => `lat ${format.number(lat)}, lon ${format.number(lon)}: ${format.number(value)}`;
 
+/** Returns a function that lists the rings whose boxes come within a margin of a place. */
+function finderOf(count, ringOf) {
+  const [wests, easts, souths, norths] = d3.range(4).map(() => new Float64Array(count));
+  for (let i = 0; i < count; i++) {
+    const ring = ringOf(i);
+    [[wests[i], easts[i]], [souths[i], norths[i]]] = [0, 1].map((k) => d3.extent(ring, (place) => place[k]));
+  }
+  return ([lon, lat], margin) => {
+    const found = [];
+    for (let i = 0; i < count; i++) {
+      const isLevel = souths[i] - margin <= lat && lat <= norths[i] + margin;
+      if (isLevel && shapes.eastOf(lon, wests[i] - margin) <= easts[i] + margin) found.push(i);
+    }
+    return found;
+  };
+}
+
 /** There may be millions of cells, so their rings are not kept. Those of one row or column are a list, such as of stations, and get a dot each. */
 function curvilinearView(axes, lons, lats) {
   const dot = (i, reach) => shapes.box(lats[i] - reach, lats[i] + reach, lons[i] - reach, lons[i] + reach);
@@ -75,18 +99,18 @@ function curvilinearView(axes, lons, lats) {
   const ring = (i, pixel) => (isList ? dot(i, 6 * pixel) : shapes.curvilinearCell(lons, lats, axes[1].values.length, i));
   const spans = (centres) => Array.from(new Set(centres.filter(Number.isFinite).map(Math.floor)), (degree) => [degree, degree + 1]);
   const map = worldMap(shapes.extentOf(spans(lats), spans(lons)));
+  const near = finderOf(lons.length, (i) => ring(i, 0));
 
   function show(values) {
     const colours = coloursFor(values);
     function paint({ fillRing, pixel }) {
       values.forEach((value, i) => Number.isNaN(value + lats[i]) || fillRing(ring(i, pixel), colours(value), colours(value)));
     }
-    function describe([x, y], pixel) {
-      const shrink = isList ? 1 : Math.cos((y * Math.PI) / 180);
-      const distance = ([lon, lat], i) => ((shapes.near(lons[i], lon) - lon) * shrink) ** 2 + (lats[i] - lat) ** 2;
-      const found = d3.minIndex(lons, (_, i) => distance([x, y], i));
-      const isWithin = ring(found, pixel).some((corner) => distance([x, y], found) <= distance(corner, found));
-      return isWithin ? readingOf(lats[found], lons[found], values[found]) : "";
+    /** The cell that is painted last there, or else one that is missing. */
+    function describe(place, pixel) {
+      const holders = near(place, isList ? 6 * pixel : 0).filter((i) => shapes.holds(ring(i, pixel), place));
+      const found = holders.findLast((i) => !Number.isNaN(values[i])) ?? holders[0];
+      return found === undefined ? "" : readingOf(lats[found], lons[found], values[found]);
     }
     map.show({ paint, describe, colours });
   }
@@ -129,6 +153,7 @@ function lineView(axis) {
   const svg = d3.create("svg").attr("class", "chart").attr("viewBox", "0 0 800 380");
   const [bottom, left] = [svg.append("g").attr("transform", "translate(0,350)"), svg.append("g")];
   const line = svg.append("path").attr("fill", "none").attr("stroke", "#14739b").attr("stroke-width", 2).attr("stroke-linecap", "round");
+  const reading = element("p", { className: "note reading" });
 
   function show(values) {
     const y = d3.scaleLinear(d3.extent(values.filter(Number.isFinite)), [350, 10]).nice();
@@ -139,8 +164,14 @@ function lineView(axis) {
     bottom.call(d3.axisBottom(x).tickValues(labelled.map((i) => places[i])).tickFormat((_, k) => axis.label(labelled[k])));
     left.attr("transform", `translate(${margin},0)`).call(d3.axisLeft(y).tickFormat(format.tick));
     line.attr("d", runs.map(d3.line((i) => x(places[i]), (i) => y(values[i])).defined((i) => Number.isFinite(values[i]))).join(""));
+    reading.textContent = "";
+    svg.on("pointerleave", () => (reading.textContent = "")).on("pointermove", (event) => {
+      const pointed = x.invert(d3.pointer(event)[0]);
+      const found = d3.minIndex(places, (place) => Math.abs(place - pointed));
+      reading.textContent = `${axis.label(found)}: ${format.number(values[found])}`;
+    });
   }
-  return { axes: [axis], node: svg.node(), show };
+  return { axes: [axis], node: element("div", {}, svg.node(), reading), show };
 }
 
 function tableView(axis) {

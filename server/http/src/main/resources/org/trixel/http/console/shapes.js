@@ -12,7 +12,8 @@ export const GLOBE = { south: -90, north: 90, west: -180, east: 180 };
 /** The same meridian, within half a turn of another. */
 export const near = (lon, other) => lon - 360 * Math.round((lon - other) / 360);
 
-const placeOf = ([x, y, z], lon = 0) => [near(Math.atan2(y, x) * DEGREES, lon), Math.atan2(z, Math.hypot(x, y)) * DEGREES];
+/** Its longitude is near `lon`, and at a pole is that. */
+const placeOf = ([x, y, z], lon = 0) => [x === 0 && y === 0 ? lon : near(Math.atan2(y, x) * DEGREES, lon), Math.atan2(z, Math.hypot(x, y)) * DEGREES];
 
 function vectorOf(lon, lat) {
   const [east, north] = [lon / DEGREES, lat / DEGREES];
@@ -24,13 +25,25 @@ function middle(a, b) {
   return sum.map((value) => value / Math.hypot(...sum));
 }
 
-/** Places along a great circle, with both its ends. A pole takes the longitude of the other end. */
-function arc(a, b, lon) {
-  const half = middle(a, b);
-  const [from, centre, to] = [a, half, b].map((each) => placeOf(each, lon));
-  if (Math.abs(a[2]) === 1 || Math.abs(b[2]) === 1) return [[centre[0], from[1]], [centre[0], to[1]]];
-  return Math.abs(from[0] - to[0]) < 2 ? [from, to] : [...arc(a, half, lon), ...arc(half, b, lon).slice(1)];
+/** Joins corners by great circles, starting near `lon`. A ring that goes round a pole is closed through it. */
+function ringThrough(corners, lon) {
+  const start = middle(corners.at(-1), corners[0]);
+  const ring = [placeOf(start, lon)];
+  function follow(from, to, halvings) {
+    const place = placeOf(to, ring.at(-1)[0]);
+    if (halvings === 0 || !(Math.abs(place[0] - ring.at(-1)[0]) >= 2)) return ring.push(place);
+    follow(from, middle(from, to), halvings - 1);
+    follow(middle(from, to), to, halvings - 1);
+  }
+  for (const [from, to] of d3.pairs([start, ...corners, start])) follow(from, to, 16);
+  const [[first, lat], [last]] = [ring[0], ring.at(-1)];
+  return Math.abs(last - first) > 180 ? [...ring, [last, 90 * Math.sign(lat)], [first, 90 * Math.sign(lat)]] : ring;
 }
+
+/** The same meridian, at `west` or within a turn east of it. */
+export const eastOf = (lon, west) => near(lon, west + 180);
+
+export const holds = (ring, [lon, lat]) => d3.polygonContains(ring, [eastOf(lon, d3.min(ring, ([each]) => each)), lat]);
 
 /** docs/mesh.md describes the ids. */
 export function trixel(id) {
@@ -41,7 +54,7 @@ export function trixel(id) {
     const [w0, w1, w2] = [middle(b, c), middle(a, c), middle(a, b)];
     [a, b, c] = [[a, w2, w1], [b, w0, w2], [c, w1, w0], [w0, w1, w2]][child];
   }
-  return [...arc(a, b, lon), ...arc(b, c, lon), ...arc(c, a, lon)];
+  return ringThrough([a, b, c], lon);
 }
 
 /** It crosses the antimeridian if west > east. */
@@ -59,7 +72,7 @@ export function curvilinearCell(lons, lats, columns, i) {
   }
   const along = reach([i - 1, i + 1].filter((other) => Math.floor(other / columns) === Math.floor(i / columns)));
   const across = reach([i - columns, i + columns]);
-  return [[-1, -1], [-1, 1], [1, 1], [1, -1]].map(([u, v]) => placeOf(centre.map((value, k) => value + u * along[k] + v * across[k]), lons[i]));
+  return ringThrough([[-1, -1], [-1, 1], [1, 1], [1, -1]].map(([u, v]) => centre.map((value, k) => value + u * along[k] + v * across[k])), lons[i]);
 }
 
 /** The [start, end] of boxes of `width` microdegrees, each cut short at `limitAfter(start)`. */

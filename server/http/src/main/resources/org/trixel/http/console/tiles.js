@@ -1,6 +1,6 @@
 // The tile map, coloured by the tiles' sizes or by their load.
 import { call, session } from "./api.js";
-import { choice, controls, element, facts, note, panel, sized, table } from "./dom.js";
+import { age, choice, controls, element, facts, note, panel, sized, table } from "./dom.js";
 import * as format from "./format.js";
 import { shapeLayer, worldMap } from "./map.js";
 import { trixel } from "./shapes.js";
@@ -15,7 +15,7 @@ const MEASURES = [
 export async function tilesPage(page) {
   const [map, summary] = [worldMap(), element("div")];
   let [measure] = MEASURES;
-  let reply;
+  let reply, loaded;
 
   function draw() {
     if (!reply) return;
@@ -29,6 +29,7 @@ export async function tilesPage(page) {
       table(["Trixel", "From", "Size", "Load"], rows),
       facts({ "Base level": `${reply.tileLevel}`, Splits: reply.splits, "Splits pending": reply.pendingSplits, "Moves pending": reply.pendingMoves }),
       reply.hasMoreLeaves ? note(`The map has only the ${format.count(LIMIT)} largest and busiest tiles. Choose a date to see the rest.`) : "",
+      loaded,
     );
   }
 
@@ -39,6 +40,7 @@ export async function tilesPage(page) {
     summary.replaceChildren();
     const selection = Number.isFinite(day) ? { times: { start: day, end: day + 1 } } : {};
     reply = await call("ShowMap", { limit: LIMIT, selection });
+    loaded = age();
     draw();
   }
 
