@@ -81,7 +81,9 @@ class Store:
         `create` makes the dataset first, if there is none of that name. `granule` names a swath that is in memory.
         The options are those of `trixel dataset create` and `trixel ingest`, as in `halo_km=25` or `timeless=True`.
         """
-        return ingest.store(self._writable(), name, data, create and name not in self, granule, options)
+        seconds = times.duration_millis(options["timeout"]) / 1000 if "timeout" in options else None
+        with self._catalog.federation.timeout(seconds):
+            return ingest.store(self._writable(), name, data, create and name not in self, granule, options)
 
     def grant(self, name: str, user: str, right: Literal["read", "write"]) -> None:
         """Gives a user a right to one of your datasets, in place of any earlier one."""

@@ -174,6 +174,9 @@ class BulkUpload:
                     if error.code in ("TOO_FEW_COPIES", "CATALOG_UNAVAILABLE"):
                         # Their site may be cut off, and each further lane would take as long to say so.
                         self._lanes = queue.SimpleQueue()
+                    elif self._idle.left() <= 0:
+                        # Each silent lane takes seconds to show that. The listed nodes are asked several at once.
+                        break
                 else:
                     self._lanes.put(lane)
                     return outcome

@@ -3,8 +3,8 @@
 import random
 import threading
 import time
-from collections.abc import Callable, Container, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Container, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -63,7 +63,8 @@ class Federation:
     def __init__(self, urls: Sequence[str], token: str, timeout_seconds: float, user: str) -> None:
         self.trust = Trust(token)
         self.nodes = [Node(url, self.trust) for url in urls]
-        self.timeout_seconds = timeout_seconds
+        self._timeout_seconds = timeout_seconds
+        self._this_thread = threading.local()
         self.user = user
         self._choosing = threading.Lock()
         self._current: Node | None = None
@@ -79,6 +80,19 @@ class Federation:
             if len(self.nodes) > 1:
                 node.ask_witnesses = partial(witnesses.ask_about, node)
             node.is_replaced = partial(self._replace_silent, node)
+
+    @property
+    def timeout_seconds(self) -> float:
+        return getattr(self._this_thread, "timeout_seconds", None) or self._timeout_seconds
+
+    @contextmanager
+    def timeout(self, seconds: float | None) -> Iterator[None]:
+        """Gives all of this thread's requests another timeout meanwhile."""
+        self._this_thread.timeout_seconds = seconds
+        try:
+            yield
+        finally:
+            self._this_thread.timeout_seconds = None
 
     def call(self, method: str, request: Callable[[int], Message], reply: type[Reply]) -> Reply:
         """`request` is made anew for each try, from the milliseconds that the node may wait."""

@@ -30,6 +30,11 @@ _OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.initial_reconnect_backoff_ms", 200),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # A firewall may silence one connection, while the node answers on others. These are the Java client's times.
+    ("grpc.keepalive_time_ms", 15_000),
+    ("grpc.keepalive_timeout_ms", 45_000),
+    ("grpc.http2.ping_timeout_ms", 45_000),
+    ("grpc.http2.max_pings_without_data", 0),
     # Pings get a socket of their own, so that they do not queue behind megabytes on a slow link.
     ("grpc.use_local_subchannel_pool", 1),
 ]
@@ -71,6 +76,9 @@ class Node:
         self.ask_witnesses: Callable[[], None] | None = None
         self._trust = trust
         self._channels: dict[bool, grpc.Channel] = {}
+        self._abandoned: list[grpc.Channel] = []
+        self._calls: set[object] = set()
+        self._lock = threading.Lock()
 
     @property
     def stretch(self) -> float:
@@ -81,6 +89,8 @@ class Node:
         try:
             self.pong = next(self._start("Ping", Empty(), Pong, _PING_SECONDS * self.stretch))
         except grpc.RpcError as failure:
+            if failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                self._abandon_channels()
             raise self._error(failure) from None
         return self
 
@@ -109,7 +119,7 @@ class Node:
         Another thread runs `check` twice a second while this one waits. An error that it raises ends the call.
         """
         call = self._start(method, request, reply)
-        watch = _Watch(self, call, check, may_leave=isinstance(request, Message))
+        self._calls.add(watch := _Watch(self, call, check, may_leave=isinstance(request, Message)))
         try:
             watch.start()
             for message in call:
@@ -123,6 +133,8 @@ class Node:
         finally:
             watch.has_ended.set()
             call.cancel()
+            self._calls.discard(watch)
+            self._close_abandoned()
 
     def new_channel(self, options: Sequence[tuple[str, int]] = _OPTIONS) -> grpc.Channel:
         return grpc.secure_channel(
@@ -130,8 +142,20 @@ class Node:
         )
 
     def close(self) -> None:
-        while self._channels:
-            self._channels.popitem()[1].close()
+        self._calls.clear()
+        self._abandon_channels()
+
+    def _abandon_channels(self) -> None:
+        """The silence may be the connections' own, so later calls make new ones. Calls under way may still end well."""
+        with self._lock:
+            while self._channels:
+                self._abandoned.append(self._channels.popitem()[1])
+        self._close_abandoned()
+
+    def _close_abandoned(self) -> None:
+        with self._lock:
+            while self._abandoned and not self._calls:
+                self._abandoned.pop().close()
 
     def _start(
         self, method: str, request: Message | Iterator[Message], reply: type[Reply], seconds: float | None = None
