@@ -66,7 +66,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         description = "A federated array store with exact answers.",
         footer = {
             "",
-            "./trixel test runs all checks and tests.",
+            "./trixel test runs the checks and main tests, and ./trixel test faults the rest.",
             "./trixel package makes a release archive.",
             "",
             "Environment:",

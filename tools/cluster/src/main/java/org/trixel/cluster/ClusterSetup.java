@@ -43,7 +43,7 @@ final class ClusterSetup {
         PrivateFolders.create(folder.logs());
         PrivateFolders.create(folder.secrets());
 
-        var authority = new CertificateAuthority();
+        var authority = CertificateAuthority.forOneMachine();
         authority.saveTo(folder.secrets());
         TokenHashes tokens = TokenHashes.of(
                 writeNewToken(authority, folder.tokenFile()), writeNewToken(authority, folder.operatorTokenFile()));

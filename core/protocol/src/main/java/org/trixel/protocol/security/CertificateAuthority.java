@@ -75,8 +75,9 @@ public final class CertificateAuthority {
      * Every command checks a signature of this key in a cold JVM, which takes a tenth as long for RSA as for an
      * elliptic curve. Nodes' own keys sign handshakes, in native code, and there the curve is the quicker.
      */
-    private static final AlgorithmParameterSpec AUTHORITY_KEYS =
-            new RSAKeyGenParameterSpec(3072, RSAKeyGenParameterSpec.F4);
+    private static final int RSA_BITS = 3072;
+
+    private static final int LOCAL_RSA_BITS = 2048;
 
     private static final AlgorithmParameterSpec NODE_KEYS = new ECGenParameterSpec("secp256r1");
 
@@ -84,7 +85,16 @@ public final class CertificateAuthority {
     private final byte[] certificate;
 
     public CertificateAuthority() {
-        KeyPair keys = newKeys("RSA", AUTHORITY_KEYS);
+        this(RSA_BITS);
+    }
+
+    /** For nodes that listen on loopback alone. Its key is shorter, and takes a quarter as long to find. */
+    public static CertificateAuthority forOneMachine() {
+        return new CertificateAuthority(LOCAL_RSA_BITS);
+    }
+
+    private CertificateAuthority(int bits) {
+        KeyPair keys = newKeys("RSA", new RSAKeyGenParameterSpec(bits, RSAKeyGenParameterSpec.F4));
         key = keys.getPrivate();
         certificate = selfSigned(keys.getPublic());
     }
