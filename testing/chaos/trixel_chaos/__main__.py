@@ -93,7 +93,7 @@ def _federation(sites, parser):
 
 def _judge(folder, faults_file=None):
     with waiting_for("the checker"):
-        events, violations = check(folder, faults_file)
+        events, violations = check(folder, faults_file, processes=min(8, os.cpu_count()))
     (folder / "violations.txt").write_text("".join(f"{violation}\n" for violation in violations))
     print(report(events, violations))
     return 1 if violations else 0

@@ -6,6 +6,7 @@ import pytest
 
 from harness.doctor import Doctor
 from harness.honest import HonestCommands
+from trixel_chaos.checker import check
 from trixel_chaos.faults import KINDS, draw_schedule
 from trixel_chaos.history import History
 from trixel_chaos.workload import Federation, Workload, data, jobs
@@ -53,6 +54,16 @@ def test_an_honest_history_passes(doctor):
 def test_one_wrong_bit(doctor):
     doctor.flip_a_bit("late")
     assert doctor.broken() == {"exact"}
+
+
+def test_several_processes_find_the_same_violations(doctor):
+    assert doctor.broken(processes=3) == set()
+    for label in ("early", "late", "after the unheard", "pinned"):
+        doctor.flip_a_bit(label)
+    assert doctor.broken() == {"exact"}
+    _, found = check(doctor.folder)
+    assert len(found) == 4
+    assert check(doctor.folder, processes=3)[1] == found
 
 
 def test_cells_counted_twice(doctor):

@@ -41,6 +41,6 @@ class Doctor:
         fault = {"event": "fault", "id": 0, "kind": "partition", "nodes": [], "sites": [], "covered": True}
         self.events.append(fault | times | details)
 
-    def broken(self):
+    def broken(self, processes=1):
         (self.folder / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
-        return {violation.check for violation in check(self.folder)[1]}
+        return {violation.check for violation in check(self.folder, processes=processes)[1]}

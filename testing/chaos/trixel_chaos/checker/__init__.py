@@ -6,13 +6,13 @@ from ..history import of_type, read
 from . import contents, crowding, errors, liveness, order, reshaping, restoring, retention, reuse, saved, streaming
 
 
-def check(folder, faults_file=None):
+def check(folder, faults_file=None, processes=1):
     """Returns the events, and the violations among them. `faults_file` lists faults injected from outside."""
     folder = Path(folder)
     events = read(folder / "history.jsonl") + (_outside_faults(faults_file) if faults_file else [])
     commands = of_type(events, "command")
     return events, [
-        *contents.violations(folder, commands),
+        *contents.violations(folder, commands, processes),
         *order.violations(commands),
         *saved.violations(events),
         *errors.violations(folder, commands),

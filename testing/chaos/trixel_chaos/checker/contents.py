@@ -5,6 +5,8 @@ verdict is `cannot-tell`; and the run has broken `saved` in any case, since a ve
 that have expired are the exception: nobody can read them, so a guess that fits is all that can be asked for.
 """
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from itertools import islice
 
 from . import answers
@@ -17,9 +19,9 @@ _MAX_GUESSES = 200
 _NEED_THE_TIMELINE = ("exact", "atomic", "late-write")
 
 
-def violations(folder, commands):
+def violations(folder, commands, processes=1):
     timeline = Timeline(folder, commands)
-    of_answers = [(each, list(answers.violations(folder, [each], timeline))) for each in commands]
+    of_answers = list(zip(commands, _judge_answers(commands, timeline, processes), strict=True))
     found = timeline.violations + [violation for _, violations in of_answers for violation in violations]
     if not (timeline.hidden and (blame := list(_blame(found)))):
         return found
@@ -30,6 +32,22 @@ def violations(folder, commands):
             doubts = [] if guesses.keys() <= expired else [_cannot_tell(each, guesses) for each in blame]
             return [each for each in found if each not in blame] + doubts
     return found
+
+
+def _judge_answers(commands, timeline, processes):
+    """Each command's violations. Every process has a copy of the timeline, which no answer changes."""
+    if processes == 1:
+        return _judge(commands, timeline)
+    judged = [None] * len(commands)
+    with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
+        shares = [pool.submit(_judge, commands[first::processes], timeline) for first in range(processes)]
+        for first, share in enumerate(shares):
+            judged[first::processes] = share.result()
+    return judged
+
+
+def _judge(commands, timeline):
+    return [list(answers.violations(timeline.folder, [each], timeline)) for each in commands]
 
 
 def _blame(violations):
