@@ -30,7 +30,9 @@ install_python() {
             fail "Found no Python 3.11 or later with its venv module. Install one, or point PYTHON at it."
         "$python" -m venv --clear "$venv" >&2 || fail "$python could not make $venv."
     fi
-    "$venv/bin/python" -m pip install --quiet --disable-pip-version-check -r "$root/requirements.txt" >&2 ||
+    "$venv/bin/python" -m pip install --quiet --disable-pip-version-check --no-compile -r "$root/requirements.txt" >&2 ||
         fail "pip could not install requirements.txt."
+    # pip would compile on one core. Like pip, this passes over files that do not compile.
+    "$venv/bin/python" -m compileall -qq -j 0 "$venv/lib" >/dev/null 2>&1 || true
     cp "$root/requirements.txt" "$venv/installed-requirements.txt"
 }

@@ -1,6 +1,6 @@
 # `./trixel test`, which testing/e2e/README.md describes. Every step runs, even after one has failed.
 
-TEST_USAGE='Usage: ./trixel test [fast | order | coverage [MAVEN ARGUMENTS] | java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]'
+TEST_USAGE='Usage: ./trixel test [faults | fast | order | coverage [MAVEN ARGUMENTS] | java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]'
 
 failed_steps=''
 step_times=''
@@ -66,7 +66,7 @@ test_java() {
 run_scheduled() {
     find_maven
     TRIXEL_MAVEN=$mvn_found TRIXEL_TEST_SHARES=$(test_shares) \
-        "$venv/bin/python" -m pytest --numprocesses "$(test_workers 5)" "$@"
+        "$venv/bin/python" -m pytest --numprocesses "$(test_workers "${shares_a_worker:-5}")" "$@"
 }
 
 check_python() {
@@ -81,31 +81,54 @@ check_python_types() {
         "$venv/bin/python" -m mypy --strict testing/bench/python/fleet.py
 }
 
-# Java's tests wait for this lock (testing/java/test_modules.py), and the others start without them.
-check_java() {
-    local status=0
-    with_lock tests compile_java || status=1
-    maven --quiet --fail-at-end spotless:check && return $status
+# Testing one small module fetches Surefire's own libraries, which the units' Mavens would otherwise fetch all at once.
+prepare_java_tests() {
+    compile_java && maven --quiet --projects testing/support -Dmaven.test.redirectTestOutputToFile surefire:test
 }
 
-test_all() {
-    local log=$root/.build/java-checks.log java_checks launcher began=$SECONDS
+# Finishes every build, so that none takes the cores from a test. $1 is a command to run meanwhile.
+build_all() {
+    local log=$root/.build/java-checks.log java launcher began=$SECONDS
     mkdir -p "$root/.build"
-    check_java >"$log" 2>&1 &
-    java_checks=$!
+    with_lock tests prepare_java_tests >"$log" 2>&1 &
+    java=$!
     # Offline, since two Mavens that fetch one library may spoil it. If it lacks one, it is repeated after the other.
     maven_offline=true ensure_build >"$root/.build/prepare.log" 2>&1 &
     launcher=$!
     ensure_python
     note_time "the Python environment" "$began"
-    check_python
+    step "Python's modules of the protocol" "$venv/bin/python" clients/python/hatch_build.py
+    export TRIXEL_TEST_PROTOCOL_IS_CURRENT=1
+    "${1:-true}"
     began=$SECONDS
     wait "$launcher" || with_lock tests true
     ensure_build
     note_time "waiting for the launcher's build" "$began"
-    step "Java and Python tests" run_scheduled -m ''
-    step "Java compilation, static checks and format (./mvnw spotless:apply mends that)" wait "$java_checks"
+    step "Java compilation and static checks" wait "$java"
     cat "$log"
+}
+
+test_main() {
+    local log=$root/.build/java-format.log format
+    build_all check_python
+    maven --quiet --fail-at-end spotless:check >"$log" 2>&1 &
+    format=$!
+    # Most of these have one node, or none.
+    shares_a_worker=4 step "Java and Python tests" run_scheduled -m '' --part main
+    step "Java format (./mvnw spotless:apply mends it)" wait "$format"
+    cat "$log"
+}
+
+test_faults() {
+    build_all
+    step "the last release's build" build_last_release
+    # There are eight cores for each, and nothing else runs.
+    shares_a_worker=32 step "Tests with bounds on time" run_scheduled -m '' --part timed
+    step "Fault tests" run_scheduled -m '' --part faults
+}
+
+build_last_release() {
+    [[ ! -f scripts/last-release.sh ]] || bash scripts/last-release.sh
 }
 
 # The checks for every edit. None starts a federation or needs the launcher's build, so Python runs beside Java.
@@ -137,12 +160,20 @@ test_coverage() {
     say "the report is $root/target/coverage/index.html, after $SECONDS s"
 }
 
+record_order() {
+    local heading units
+    heading=$(head -n 1 testing/e2e/order.txt)
+    units=$(sort -rn .build/order-{main,timed,faults}.txt) || fail "Run './trixel test' and './trixel test faults' first."
+    printf '%s\n' "$heading" "$units" >testing/e2e/order.txt
+}
+
 run_tests() {
     cd "$root"
     case ${1:-} in
-        '') test_all ;;
+        '') test_main ;;
+        faults) test_faults ;;
         order)
-            cp .build/order.txt testing/e2e/order.txt
+            record_order
             return
             ;;
         fast) test_fast ;;

@@ -60,10 +60,12 @@ def mirror(tmp_path_factory, cluster_options):
 
 
 @pytest.fixture(scope="module")
-def one_jvm(tmp_path_factory):
+def one_jvm(request, tmp_path_factory):
     """For modules that try many files or jobs, one at a time: their clients' commands start no JVM each."""
+    # Elsewhere, exports are a load that must come from processes of their own.
+    further = ("export",) if request.path.parent.name == "answers" else ()
     with (
-        contextlib.closing(LastingJvms(tmp_path_factory.mktemp("jvms"))) as jvms,
+        contextlib.closing(LastingJvms(tmp_path_factory.mktemp("jvms"), further)) as jvms,
         pytest.MonkeyPatch.context() as patch,
     ):
         patch.setattr("harness.cluster.lasting_jvms", jvms)

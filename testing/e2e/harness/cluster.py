@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import one_jvm
+from . import one_jvm, processor_time
 from .room import room, shares_for
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -23,6 +23,8 @@ PATIENCE_SECONDS = 600
 PS_ONE_PID = "-q" if sys.platform == "linux" else "-p"
 # Set by the fixture `one_jvm`.
 lasting_jvms: one_jvm.LastingJvms | None = None
+# Of the clusters that are up. If a test fails, their logs are kept.
+folders_in_use: set[Path] = set()
 
 
 @dataclass
@@ -64,7 +66,7 @@ def trixel(*arguments, env=None, cwd=None, **options):
             arguments.append(flag)
         elif value is not None:
             arguments += [flag, ",".join(map(str, value)) if isinstance(value, list) else str(value)]
-    if lasting_jvms and arguments and arguments[0] in one_jvm.COMMANDS:
+    if lasting_jvms and arguments and arguments[0] in lasting_jvms.commands:
         return Outcome(arguments, *lasting_jvms.run(arguments, os.environ | (env or {}), cwd, PATIENCE_SECONDS))
     try:
         done = subprocess.run(
@@ -124,6 +126,7 @@ class Cluster:
         nodes = self.options["sites"] * self.options["nodes_per_site"]
         self._room.enter_context(room(shares_for(nodes, self.options["heap"])))
         self._watchdog = _start_watchdog(self.folder)
+        folders_in_use.add(self.folder)
         try:
             trixel("cluster", "up", dir=self.folder, **self.options).succeeded()
             self.env()
@@ -136,6 +139,7 @@ class Cluster:
         try:
             self.down()
         finally:
+            folders_in_use.discard(self.folder)
             self._watchdog.kill()
             self._watchdog.communicate()
             self._room.close()
@@ -247,6 +251,7 @@ class Cluster:
 
     def _signal(self, names, number):
         for pid in [self.node(name)["pid"] for name in names if self.is_running(name)]:
+            processor_time.note_node(pid)
             try:
                 os.kill(pid, number)
             except ProcessLookupError:

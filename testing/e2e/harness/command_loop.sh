@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# command_loop.sh FOLDER: compiles CommandLoop into that folder, and runs it on the launcher's build, with a client's heap.
+# Compiles CommandLoop, once for each build, and runs it on the launcher's build, with a client's heap.
 set -euo pipefail
 
 root=$(CDPATH='' cd -- "$(dirname -- "${BASH_SOURCE[0]}")/../../.." && pwd -P)
@@ -8,8 +8,16 @@ source "$root/scripts/jdk.sh"
 source "$root/scripts/build.sh"
 find_jdk
 ensure_build
-"$JAVA_HOME/bin/javac" -J-XX:TieredStopAtLevel=1 -cp "$build/trixel.jar" -d "$1" \
-    "$root/tools/cli/src/test/java/org/trixel/cli/CommandLoop.java"
+loop=$root/tools/cli/src/test/java/org/trixel/cli/CommandLoop.java
+classes=$build/loop-$(digest <"$loop")
+
+compile_loop() {
+    [[ -d $classes ]] && return
+    "$JAVA_HOME/bin/javac" -J-XX:TieredStopAtLevel=1 -cp "$build/trixel.jar" -d "$classes.new" "$loop"
+    mv "$classes.new" "$classes"
+}
+
+[[ -d $classes ]] || with_lock loop compile_loop
 options=("@$jvm_options" "-Dtrixel.home=$root" -Xms32m "-Xmx${TRIXEL_HEAP:-1g}" -XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:-AOTReplayTraining)
 if [[ -s $client_cache ]]; then options+=("-XX:AOTCache=$client_cache"); fi
-LC_ALL=C.UTF-8 exec "$JAVA_HOME/bin/java" "${options[@]}" -cp "$build/trixel.jar:$1" org.trixel.cli.CommandLoop
+LC_ALL=C.UTF-8 exec "$JAVA_HOME/bin/java" "${options[@]}" -cp "$build/trixel.jar:$classes" org.trixel.cli.CommandLoop

@@ -3,7 +3,6 @@
 import json
 import select
 import subprocess
-import tempfile
 import threading
 from pathlib import Path
 
@@ -14,7 +13,8 @@ COMMANDS += ("user", "audit", "jobs", "cancel", "versions", "tag")
 class LastingJvms:
     """Keeps a JVM for each environment and working folder. Commands take turns, so each has a client's whole heap."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, further_commands: tuple[str, ...] = ()) -> None:
+        self.commands = COMMANDS + further_commands
         self._folder = folder
         self._jvms: dict[str, subprocess.Popen[bytes]] = {}
         self._turn = threading.Lock()
@@ -24,7 +24,7 @@ class LastingJvms:
         key = repr((cwd, sorted(pair for pair in env.items() if pair[0] != "PYTEST_CURRENT_TEST")))
         with self._turn, open(self._folder / "stderr", "a+") as stray:
             if key not in self._jvms:
-                command = [str(Path(__file__).with_name("command_loop.sh")), tempfile.mkdtemp(dir=self._folder)]
+                command = [str(Path(__file__).with_name("command_loop.sh"))]
                 pipe = subprocess.PIPE
                 self._jvms[key] = subprocess.Popen(command, env=env, cwd=cwd, stdin=pipe, stdout=pipe, stderr=stray)
             jvm = self._jvms[key]

@@ -15,9 +15,11 @@ os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 os.environ.setdefault("GRPC_VERBOSITY", "NONE")
 
 # One worker at a time, or each would take another's temporary files for stale ones.
-with open(PYTHON_CLIENT / "hatch_build.py") as generator:
-    fcntl.flock(generator, fcntl.LOCK_EX)
-    subprocess.run([sys.executable, generator.name], check=True)
+# `./trixel test` does it once for all.
+if not os.environ.get("TRIXEL_TEST_PROTOCOL_IS_CURRENT"):
+    with open(PYTHON_CLIENT / "hatch_build.py") as generator:
+        fcntl.flock(generator, fcntl.LOCK_EX)
+        subprocess.run([sys.executable, generator.name], check=True)
 sys.path.insert(0, str(PYTHON_CLIENT / "src"))
 
 

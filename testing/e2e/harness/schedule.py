@@ -14,17 +14,16 @@ from xdist.remote import Producer
 from xdist.scheduler import LoadGroupScheduling
 from xdist.workermanage import WorkerController
 
-from . import room
+from . import processor_time, room
 from .cluster import REPOSITORY
+from .parts import PARTS, part_of
 
 ORDER = REPOSITORY / "testing" / "e2e" / "order.txt"
-MEASURED_ORDER = REPOSITORY / ".build" / "order.txt"
-HEADING = (
-    "# The seconds that each unit of tests took. `./trixel test order` writes this file; a new test needs no entry.\n"
-)
 SHORTEST_REPORTED_SECONDS = 10
 # Every module has these, and they hold nothing that its tests share.
 SETTING_FIXTURES = {"summary_bytes", "summary_limit"}
+
+processor_seconds_reported = 0.0
 
 
 class LateScheduling(LoadGroupScheduling):
@@ -32,7 +31,14 @@ class LateScheduling(LoadGroupScheduling):
 
     def _reschedule(self, node: WorkerController) -> None:
         if not self.workqueue or self._pending_of(self.assigned_work[node]) <= 1:
+            if self.workqueue and [len(unit) for unit in self.assigned_work[node].values()] == [1]:
+                # This unit must wait for the whole of the worker's first, which is among the longest.
+                self.workqueue.move_to_end(next(reversed(self.workqueue)), last=False)
             super()._reschedule(node)
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--part", choices=PARTS, help="run only the tests of this part (testing/e2e/harness/parts.py)")
 
 
 def pytest_xdist_make_scheduler(config: pytest.Config, log: Producer) -> LateScheduling | None:
@@ -61,8 +67,8 @@ def unit_of(test: pytest.Function) -> str:
 
 
 def recorded_seconds() -> dict[str, float]:
-    entries = [line.split(maxsplit=1) for line in ORDER.read_text().splitlines() if not line.startswith("#")]
-    return {unit: float(seconds) for seconds, unit in entries}
+    entries = [line.split(maxsplit=2) for line in ORDER.read_text().splitlines() if not line.startswith("#")]
+    return {unit: float(seconds) for seconds, _, unit in entries}
 
 
 def expected_seconds(units: list[str]) -> dict[str, float]:
@@ -78,6 +84,9 @@ def expected_seconds(units: list[str]) -> dict[str, float]:
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
     """Keeps the order within each unit."""
+    if part := config.getoption("part"):
+        config.hook.pytest_deselected(items=[test for test in items if part_of(test) != part])
+        items[:] = [test for test in items if part_of(test) == part]
     if not hasattr(config, "workerinput"):
         return
     units = list(dict.fromkeys(map(unit_of, items)))
@@ -90,7 +99,10 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    global processor_seconds_reported
     report = yield
+    report.processor_seconds = processor_time.seconds() - processor_seconds_reported
+    processor_seconds_reported += report.processor_seconds
     report.unit, report.waited = unit_of(item), 0
     if room.shared:
         report.waited, room.shared.seconds_waited = room.shared.seconds_waited, 0
@@ -102,30 +114,34 @@ def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
     reports = [report for some in terminalreporter.stats.values() for report in some]
     if reports := [report for report in reports if hasattr(report, "worker_id") and hasattr(report, "unit")]:
         terminalreporter.section("schedule")
-        terminalreporter.write_line("\n".join(describe(reports)))
+        terminalreporter.write_line("\n".join(describe(reports, terminalreporter.config.getoption("part"))))
 
 
-def describe(reports: list[pytest.TestReport]) -> list[str]:
-    """Saves the units' times, and returns lines that say when the long ones ran."""
+def describe(reports: list[pytest.TestReport], part: str | None) -> list[str]:
+    """Saves the times of a part's units for `./trixel test order`, and describes the long ones."""
     began = min(report.start for report in reports)
-    seconds, waits, starts, ends = defaultdict(float), defaultdict(float), {}, {}
+    seconds, used, waits, starts, ends = defaultdict(float), defaultdict(float), defaultdict(float), {}, {}
     for report in sorted(reports, key=lambda report: report.start):
         seconds[report.unit] += report.duration
+        used[report.unit] += report.processor_seconds
         waits[report.unit] += report.waited
         starts.setdefault(report.unit, report.start - began)
         ends[report.worker_id] = report.stop - began
     units = sorted(seconds, key=lambda unit: -seconds[unit])
     java_tests = sum(dict(report.user_properties).get("java_tests", 0) for report in reports if report.when == "call")
-    MEASURED_ORDER.parent.mkdir(exist_ok=True)
-    MEASURED_ORDER.write_text(HEADING + "".join(f"{seconds[unit]:4.0f}  {unit}\n" for unit in units))
+    if part:
+        lines = [f"{seconds[unit]:4.0f} {used[unit]:4.0f}  {unit}\n" for unit in units]
+        (REPOSITORY / ".build").mkdir(exist_ok=True)
+        (REPOSITORY / ".build" / f"order-{part}.txt").write_text("".join(lines))
     return [
-        "  took   from  waited for room",
+        "  took    cpu   from  waited for room",
         *(
-            f"{seconds[unit]:4.0f} s {starts[unit]:4.0f} s {waits[unit]:4.0f} s  {unit}"
+            f"{seconds[unit]:4.0f} s {used[unit]:4.0f} s {starts[unit]:4.0f} s {waits[unit]:4.0f} s  {unit}"
             for unit in units
             if seconds[unit] >= SHORTEST_REPORTED_SECONDS
         ),
         f"The workers ended after {', '.join(f'{end:.0f}' for end in sorted(ends.values()))} s.",
         f"Together, the tests took {sum(seconds.values()):.0f} s, and waited {sum(waits.values()):.0f} s for room.",
+        f"They used {sum(used.values()):.0f} s of processor time.",
         *([f"The Java modules that passed ran {java_tests} tests."] if java_tests else []),
     ]

@@ -1,9 +1,11 @@
+import contextlib
 import importlib
 
 import pytest
 
 from harness import notebook_data
 from harness.cluster import Cluster
+from harness.one_jvm import LastingJvms
 
 importlib.import_module("harness.protocol")
 tx = importlib.import_module("trixel")
@@ -23,7 +25,9 @@ def data():
 def cluster(tmp_path_factory, cluster_options, data):
     folder = tmp_path_factory.mktemp("federation")
     with Cluster(folder / "cluster", **cluster_options) as cluster:
-        notebook_data.load(cluster, folder, data)
+        with contextlib.closing(LastingJvms(folder)) as jvms, pytest.MonkeyPatch.context() as patch:
+            patch.setattr("harness.cluster.lasting_jvms", jvms)
+            notebook_data.load(cluster, folder, data)
         yield cluster
 
 

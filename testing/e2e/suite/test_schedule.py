@@ -1,9 +1,11 @@
 """The suite's own schedule: which tests stay together, and how many federations run at once."""
 
 import os
+import re
 import subprocess
 import sys
 
+from harness import parts
 from harness.cluster import REPOSITORY
 from harness.schedule import unit_of
 
@@ -55,3 +57,38 @@ def test_tests_that_share_a_fixture_stay_together_and_the_others_share_the_machi
     changes = [int(note) for note in notes if not note[0].isalpha()]
     assert len(changes) == 16
     assert max(sum(changes[:end]) for end in range(16)) == 10
+
+
+def test_every_entry_of_the_parts_names_a_test():
+    for entry in (*parts.DIRECTED, *parts.TIMED):
+        file, _, name = entry.partition("::")
+        assert f"def {name or 'test_'}" in (REPOSITORY / parts.E2E / file).read_text(), entry
+
+
+def test_each_test_runs_in_one_part_and_a_failure_shows_the_logs(tmp_path):
+    failing = """
+def test_it(tmp_path):
+    (logs := tmp_path / "cluster/logs").mkdir(parents=True)
+    (logs / "oslo-1.log").write_text("its last " + "words")
+    assert False
+"""
+    expected = {
+        "answers/test_new.py": "main",
+        "faults/test_lost_site.py": "main",
+        "faults/test_lost_site_too.py": "faults",
+        "faults/test_chaos.py": "timed",
+        "new_folder/test_new.py": "main",
+        "upgrades/test_new.py": "faults",
+    }
+    for name in expected:
+        (path := tmp_path / parts.E2E / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(failing)
+    command = [sys.executable, "-m", "pytest", "-c", REPOSITORY / "pyproject.toml", "--rootdir", tmp_path]
+    command += ["--basetemp", tmp_path / "temporary", "--kept-logs", tmp_path / "kept", "testing"]
+    ran = []
+    for part in parts.PARTS:
+        printed = subprocess.run([*command, "--part", part], cwd=tmp_path, capture_output=True, text=True).stdout
+        ran += [(name, part) for name in re.findall(rf"^FAILED {parts.E2E}(\S+)::", printed, re.MULTILINE)]
+        assert "its last words" in printed
+    assert sorted(ran) == sorted(expected.items())
+    assert {log.read_text() for log in tmp_path.glob("kept/*/*.log")} == {"its last words"}

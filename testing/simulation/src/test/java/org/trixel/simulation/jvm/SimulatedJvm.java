@@ -56,6 +56,10 @@ public final class SimulatedJvm {
         command.addAll(options);
         command.add(main.getName());
         command.addAll(arguments);
+        if (Boolean.getBoolean("setsid")) {
+            // Linux may divide a busy machine's cores among sessions, and all these JVMs would get one node's share.
+            command.addFirst("setsid");
+        }
         return new ProcessBuilder(command);
     }
 
