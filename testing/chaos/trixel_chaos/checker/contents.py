@@ -20,8 +20,8 @@ _NEED_THE_TIMELINE = ("exact", "atomic", "late-write")
 
 
 def violations(folder, commands, processes=1):
-    timeline = Timeline(folder, commands)
-    of_answers = list(zip(commands, _judge_answers(commands, timeline, processes), strict=True))
+    timeline, judged = _judge_answers(folder, commands, processes)
+    of_answers = list(zip(commands, judged, strict=True))
     found = timeline.violations + [violation for _, violations in of_answers for violation in violations]
     if not (timeline.hidden and (blame := list(_blame(found)))):
         return found
@@ -34,16 +34,23 @@ def violations(folder, commands, processes=1):
     return found
 
 
-def _judge_answers(commands, timeline, processes):
-    """Each command's violations. Every process has a copy of the timeline, which no answer changes."""
-    if processes == 1:
-        return _judge(commands, timeline)
+def _judge_answers(folder, commands, processes):
+    """The timeline, and each command's violations.
+
+    Every process replays the writes for itself, since the reference's calendars do not survive pickling.
+    """
     judged = [None] * len(commands)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        shares = [pool.submit(_judge, commands[first::processes], timeline) for first in range(processes)]
-        for first, share in enumerate(shares):
+        others = {first: pool.submit(_judge_share, folder, commands, first, processes) for first in range(1, processes)}
+        timeline = Timeline(folder, commands)
+        judged[::processes] = _judge(commands[::processes], timeline)
+        for first, share in others.items():
             judged[first::processes] = share.result()
-    return judged
+    return timeline, judged
+
+
+def _judge_share(folder, commands, first, step):
+    return _judge(commands[first::step], Timeline(folder, commands))
 
 
 def _judge(commands, timeline):
