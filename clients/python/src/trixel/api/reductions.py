@@ -7,7 +7,8 @@ from typing import Generic, TypeAlias
 
 from trixel.api.operators import R
 from trixel.errors import bad_job
-from trixel.query.expression import NULL, Aggregate, Expression, Text, call, number
+from trixel.query import logic
+from trixel.query.expression import NULL, OR_ZERO, Aggregate, Expression, Text, call, number
 from trixel.query.grouping import Dimensions
 
 Formula: TypeAlias = Callable[..., Expression]
@@ -36,13 +37,21 @@ class Reductions(ABC, Generic[R]):
     def _reduce(self, formula: Formula, dim: Dimensions, *others: object) -> R:
         """The formula is given these values, and then the others."""
 
+    def _pools_nothing(self, x: Expression, dim: Dimensions) -> bool:
+        """xarray leaves a variable as it is, gaps and all, if it has none of the dimensions to sum."""
+        return False
+
     def count(self, dim: Dimensions = None) -> R:
         """How many values are not missing."""
-        return self._reduce(aggregate("count"), dim)
+        return self._reduce(lambda x: call(OR_ZERO, aggregate("count")(x)), dim)
 
-    def sum(self, dim: Dimensions = None) -> R:
-        """The exact sum, rounded once. An empty sum is missing."""
-        return self._reduce(aggregate("sum"), dim)
+    def sum(self, dim: Dimensions = None, *, min_count: int | None = None) -> R:
+        """The exact sum, rounded once. That of no values is 0, or missing if `min_count` is 1."""
+        if min_count not in (None, 0, 1):
+            raise bad_job("min_count may be 0 or 1. For more, write x.sum(dim).where(x.count(dim) >= n).")
+        return self._reduce(
+            lambda x: aggregate("sum")(x) if min_count or self._pools_nothing(x, dim) else logic.total(x), dim
+        )
 
     def min(self, dim: Dimensions = None) -> R:
         return self._reduce(aggregate("min"), dim)
@@ -72,7 +81,7 @@ class Reductions(ABC, Generic[R]):
         interpolation = [] if method == "inverted_cdf" else [Text(f'"{method}"')]
         return self._reduce(aggregate("quantile", number(q), *interpolation), dim)
 
-    def cov(self, y: object, dim: Dimensions = None, *, ddof: float = 0) -> R:
+    def cov(self, y: object, dim: Dimensions = None, *, ddof: float = 1) -> R:
         return self._reduce(_moment("cov", ddof), dim, y)
 
     def corr(self, y: object, dim: Dimensions = None) -> R:
