@@ -7,6 +7,7 @@ import numpy as np
 
 from .geometry.grid import Grid
 from .geometry.sphere import Positions
+from .units import is_of_time
 
 
 @dataclass(eq=False)
@@ -43,7 +44,11 @@ class Description:
     is_running_total: bool = False
 
     def contradicts(self, other):
-        """What only one of the two states contradicts nothing."""
+        """What only one of the two states contradicts nothing, unless it is several levels' text or units of time."""
+        for name, meaning in (self.meanings | other.meanings).items():
+            is_needed = len(self.further.get(name, ())) > 1 and (isinstance(meaning, list) or is_of_time(meaning))
+            if is_needed and (name in self.meanings) != (name in other.meanings):
+                return True
         pairs = [(self.meanings, other.meanings), (self.sampling, other.sampling)]
         if None not in (self.group, other.group) and self.group != other.group:
             return True

@@ -6,7 +6,9 @@ from pathlib import Path
 import numpy as np
 
 from .calendars import decode_times, parse_instant
-from .files.formats import open_variables
+from .files.formats import open_file
+from .files.series import joined_text
+from .units import scale_of
 
 
 class Mismatch(AssertionError):
@@ -23,8 +25,8 @@ def compare(result_file, expected, *, sample=False):
     if path.suffix == ".csv":
         _compare_table(path, expected, sample)
         return
-    with open_variables(path) as variables:
-        variables = {variable.name: variable for variable in variables}
+    with open_file(path) as (numeric, texts, _):
+        variables = {variable.name: variable for variable in numeric + texts}
         found = {name: _entry(variables, name, expected) for name in expected.values}
         shape = next(iter(found.values())).shape
         coordinates = [_coordinate(variables, *each, expected) for each in zip(expected.dimensions, shape, strict=True)]
@@ -62,11 +64,23 @@ def _coordinate(variables, name, length, expected):
         return np.arange(length)
     _check(name in variables, f"the coordinate {name} is absent")
     variable = variables[name]
+    meaning = expected.meanings.get(name)
+    if isinstance(meaning, list):
+        return _numbers_of([joined_text(row) for row in variable.load()], name, expected)
+    _check(not meaning or scale_of(variable.text("units")) == scale_of(meaning), f"{name} is not in {meaning}")
     if name != "time":
         return _keys(name, variable.load())
     times, calendar = decode_times(variable.load(), variable.text("units"), variable.text("calendar", "standard"))
     _check(calendar is expected.calendar, f"the calendar is {calendar.name}")
     return times
+
+
+def _numbers_of(texts, name, expected):
+    """The numbers that stand for a dimension's labels. NaN for one that it lacks."""
+    if texts == expected.meanings[name]:
+        return expected.dimensions[name]
+    numbers = dict(zip(expected.meanings[name], expected.dimensions[name], strict=True))
+    return np.array([numbers.get(text, np.nan) for text in texts])
 
 
 def _keys(name, coordinate):
@@ -89,6 +103,9 @@ def _compare_table(path, expected, sample):
         rows = list(csv.DictReader(file))
     places = {name: {key: i for i, key in enumerate(_keys(name, c))} for name, c in expected.dimensions.items()}
     found = {name: np.full(values.shape, expected.empty[name]) for name, values in expected.values.items()}
+    for name in (name for name, meaning in expected.meanings.items() if isinstance(meaning, list)):
+        for row in rows:
+            (row[name],) = _numbers_of([row[name]], name, expected)
     seen = set()
     for row in rows:
         keys = tuple(

@@ -22,13 +22,6 @@ LIBRARY_LOCK = threading.RLock()
 
 
 @contextmanager
-def open_variables(path):
-    """Yields the file's numeric variables, from all its groups."""
-    with open_file(path) as (variables, _, _):
-        yield variables
-
-
-@contextmanager
 def open_file(path, accumulation=None, packing=None):
     """Yields the file's numeric variables; its other variables; and its global attributes."""
     try:

@@ -33,7 +33,8 @@ def execute(job, snapshot):
     values = {name: entry[:-1].reshape(shape) for name, entry in entries.items()}
     empty = {name: entry[-1] for name, entry in entries.items()}
     counts, positions = (scan.cells_scanned, scan.unmatched), getattr(job.space_groups, "positions", None)
-    return Result(dimensions, values, empty, job.driver.schema.calendar, snapshot, *counts, positions)
+    meanings = {name: by.meaning for name, by in job.by.items() if by.meaning}
+    return Result(dimensions, values, empty, job.driver.schema.calendar, snapshot, *counts, positions, meanings)
 
 
 def _driving_cells(job, unit, shift):
@@ -65,7 +66,7 @@ class _Scan:
             period = np.ravel(job.running.restarts.assign(drivers.times - drivers.shift))[0]
             if period != self.restart_period:
                 self.running, self.restart_period = {}, period
-        for values in itertools.product(*job.loops.values()):
+        for values in itertools.product(*(each.members.numbers for each in job.loops.values())):
             self._visit_once(drivers, partners, dict(zip(job.loops, values, strict=True)))
 
     def _visit_once(self, drivers, partners, loop_values):
@@ -91,7 +92,7 @@ class _Scan:
                 return plain[variable.name]
             if variable.alias is None:
                 return time_field(variable.name, drivers.times - drivers.shift, job.driver.schema.calendar)
-            levels = [level(*each) for each in job.levels[variable]]
+            levels = [level(*each) for each in job.levels.get(variable, [])]
             if variable.alias == job.driver_alias:
                 return values_at(drivers.unit, variable.name, drivers.cells, levels)
             values = partners[variable.alias].values(variable.name, levels)

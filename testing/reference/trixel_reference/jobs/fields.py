@@ -4,6 +4,8 @@ import math
 
 from ..errors import Refused, require
 
+NUMBER = r"[+-]?[\d.]+([eE][+-]?\d+)?"
+
 
 def mapping(value, what, *, required=(), optional=None):
     """With `optional`, any other key is refused."""

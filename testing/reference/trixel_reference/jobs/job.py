@@ -9,9 +9,10 @@ import yaml
 from ..calendars import parse_instant
 from ..errors import Refused, require
 from .expressions import WEIGHT, Aggregate, Variable, evaluate, leaves, parse_expression
-from .fields import mapping, number
+from .fields import NUMBER, mapping, number
 from .groups import parse_groups
 from .join import Join, parse_join, wants_exchange
+from .labels import Labels, Loop, number_of_label
 from .loops import By, parse_by, parse_loops
 from .region import Region, parse_region
 from .running import Running, parse_running
@@ -36,7 +37,7 @@ class Job:
     entries: dict[str, object]
     aggregates: list[Aggregate]
     levels: dict[Variable, list]  # for each variable used and each further dimension: its coordinates, and the choice
-    loops: dict[str, object]
+    loops: dict[str, Loop]
     shifts: tuple[int, ...]  # milliseconds by which its variables take a step that is stamped at its end to be earlier
     running: Running
 
@@ -70,20 +71,22 @@ def parse_job(source, find_dataset, folder=Path()):
     require(not any(WEIGHT in leaves(each) for each in unweighted), "only aggregates can use 'weight'")
     names |= {"weight"} if "regrid" in document.get("group", {}) else set()
     names |= running.nexts.keys()
-    levels = _resolve_variables(per_cell, schemas, select, names, loops)
+    levels = _resolve_variables(per_cell, schemas, select, names, loops, joins)
+    for each in by.values():
+        each.take_labels(loops)
     driving = getattr(in_space, "driving", None) or region
     selves = [name for name, join in joins.items() if join.dataset is driver]
     read = [each.name for each in levels if each.alias == alias] or [
         each.name for each in levels if each.alias in selves
     ]
-    shifts = shifts_of(driver, read, [aggregated_names([each], [alias]) for each in aggregates])
+    shifts = shifts_of(driver, read, [aggregated_names([each], [alias], levels) for each in aggregates])
     groups = in_time, by, in_space
     return Job(alias, driver, joins, time, driving, where, *groups, entries, aggregates, levels, loops, shifts, running)
 
 
-def aggregated_names(aggregates: list[Aggregate], aliases: list[str]) -> list[str]:
+def aggregated_names(aggregates: list[Aggregate], aliases: list[str], levels: dict[Variable, list]) -> list[str]:
     found = [leaf for each in aggregates for leaf in leaves(each.arguments[0])]
-    return [leaf.name for leaf in found if isinstance(leaf, Variable) and leaf.alias in aliases]
+    return [leaf.name for leaf in found if leaf in levels and leaf.alias in aliases]
 
 
 class _PlainLoader(yaml.BaseLoader):
@@ -144,11 +147,12 @@ def _parse_select(document, schemas, names, calendar):
     """Returns an expression for each alias and dimension."""
     select = {}
     for alias, chosen in document.items():
-        further = {name: values for each in schemas[alias].variables.values() for name, values in each.further.items()}
+        further = {name: Labels.of(each, name) for each in schemas[alias].variables.values() for name in each.further}
         for name, text in mapping(chosen, f"select for {alias!r}", optional=further).items():
-            if re.fullmatch(r"[+-]?[\d.]+([eE][+-]?\d+)?", str(text)):
-                select[alias, name] = number(text, name)
-                require(further[name].count(select[alias, name]) == 1, f"{text} is not in {further[name]} just once")
+            named = number_of_label(text, further[name], names - {"lat", "lon", *TIME_FIELDS})
+            if named is not None or re.fullmatch(NUMBER, str(text)):
+                select[alias, name] = number(text, name) if named is None else named
+                require(further[name].numbers.count(select[alias, name]) == 1, f"{text} is not a level just once")
                 continue
             select[alias, name] = parse_expression(text, calendar)
             allowed = {Variable(None, each) for each in names}
@@ -156,16 +160,23 @@ def _parse_select(document, schemas, names, calendar):
     return select
 
 
-def _resolve_variables(expressions, schemas, select, names, loops):
+def _resolve_variables(expressions, schemas, select, names, loops, joins):
     levels = {}
     for leaf in (leaf for expression in expressions for leaf in leaves(expression)):
         require(isinstance(leaf, Variable), "an aggregate is inside another, or in 'where'")
         if leaf.alias is None:
             require(leaf.name in names, f"there is no {leaf.name}")
             continue
-        require(leaf.alias in schemas and leaf.name in schemas[leaf.alias].variables, f"there is no {leaf}")
-        levels[leaf] = []
-        for name, values in schemas[leaf.alias].variables[leaf.name].further.items():
+        require(leaf.alias in schemas, f"there is no {leaf}")
+        if leaf.name not in schemas[leaf.alias].variables:
+            require(leaf.name in ("lat", "lon", "time"), f"there is no {leaf}")
+            require(leaf.name != "time" or not schemas[leaf.alias].timeless, f"{leaf.alias} is timeless")
+            require(leaf.alias not in joins or not joins[leaf.alias].reduce, f"{leaf.alias} has many partners")
+            continue
+        levels[leaf], variable = [], schemas[leaf.alias].variables[leaf.name]
+        for name, values in variable.further.items():
             require((leaf.alias, name) in select or name in loops, f"{leaf} needs a choice of {name!r}")
-            levels[leaf].append((values, select.get((leaf.alias, name), Variable(None, name))))
+            choice = select.get((leaf.alias, name), Variable(None, name))
+            loop = loops.get(choice.name) if isinstance(choice, Variable) else None
+            levels[leaf].append((loop.coordinates_of(Labels.of(variable, name)) if loop else values, choice))
     return levels

@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
+from ..calendars import DAY
 from ..cells import Unit
 from ..geometry.grid import NOWHERE
 from ..geometry.htm import trixel_ids
@@ -75,6 +76,11 @@ class Partners:
 
 
 def values_at(unit, name, cells, levels):
+    """Of a variable; or, if there is none of that name, of the cells' own `lat`, `lon` or `time`."""
+    if name not in unit.values and name == "time":
+        return unit.times[cells] / DAY
+    if name not in unit.values:
+        return (unit.positions.latitude if name == "lat" else unit.positions.longitude)[cells] / 1e6
     values = unit.values[name][cells, *levels]
     return np.where(np.min(levels, axis=0) < 0, np.nan, values) if levels else values
 

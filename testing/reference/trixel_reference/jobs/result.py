@@ -1,4 +1,4 @@
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -15,3 +15,4 @@ class Result:
     cells_scanned: int
     unmatched: dict[str, int]
     positions: dict[str, np.ndarray] | None = None  # the 2-D lat and lon of a curvilinear result
+    meanings: dict[str, str | list[str]] = field(default_factory=dict)  # dimensions' units, or their labels' text

@@ -51,7 +51,7 @@ def _sampling(job: Job, entry: str) -> dict[str, list[str]]:
         return {}
     aggregates = [leaf for leaf in leaves(job.entries[entry]) if isinstance(leaf, Aggregate)]
     selves = [name for name, join in job.joins.items() if join.dataset is job.driver]
-    read = aggregated_names(aggregates, [job.driver_alias, *selves])
+    read = aggregated_names(aggregates, [job.driver_alias, *selves], job.levels)
     is_instant = isinstance(job.time_groups, Steps) and read and shifts_of(job.driver, read, []) == (0,)
     return {"method": ["point" if is_instant else "mean"]}
 
@@ -71,7 +71,10 @@ class Stage:
         further = {name: tuple(values) for name, values in periods.items() if name != "time"}
         further |= {name: tuple(by.labels) for name, by in job.by.items()}
         further |= {name: tuple(values) for name, values in job.space_groups.dimensions.items() if name == "region"}
-        variables = {name: Description(None, further, sampling=_sampling(job, name)) for name in job.entries}
+        meanings = {name: by.meaning for name, by in job.by.items() if by.meaning}
+        variables = {
+            name: Description(None, further, meanings=meanings, sampling=_sampling(job, name)) for name in job.entries
+        }
         calendar = job.driver.schema.calendar if "time" in periods else None
         if "x" in job.space_groups.dimensions:
             self.schema = replace(job.driver.schema, calendar=calendar, variables=variables)

@@ -59,18 +59,20 @@ final class JobBinder {
     Job bind(String regionsGeoJson) {
         Dataset driver = dataset(spec.get("from").text());
         Map<String, Dataset> aliases = aliases(driver);
-        SetReader sets = new SetReader(aliases);
+        SetReader sets = new SetReader(aliases, spec.formats());
         Loops loops = Loops.read(spec.get("for_each"), sets);
         NameResolver names = new NameResolver(
                 aliases,
                 spec.get("select"),
                 loops,
                 RunningValue.namesIn(spec.get("running"), driver, loops),
-                spec.get("group").get("regrid").isPresent());
-        ValueGroups by =
-                new ValueGroupReader(names, sets).read(spec.get("group").get("by"));
+                spec.get("group").get("regrid").isPresent(),
+                spec.formats());
+        ValueGroupReader byReader = new ValueGroupReader(names, sets);
+        ValueGroups bare = byReader.read(spec.get("group").get("by"));
         JobFormulas formulas =
-                FormulaReader.read(spec.get("running"), spec.get("where"), by.keys(), spec.get("compute"), names);
+                FormulaReader.read(spec.get("running"), spec.get("where"), bare.keys(), spec.get("compute"), names);
+        ValueGroups by = byReader.labelled(bare, spec.get("group").get("by"));
 
         StampRule stamps = stampRule(driver, aliases, formulas);
         List<Join> joins = new ArrayList<>();
@@ -78,7 +80,7 @@ final class JobBinder {
                 .members()
                 .forEach((alias, field) ->
                         joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)), stamps)
-                                .read(alias, formulas.layersOf(joins.size()))));
+                                .read(alias, formulas.layersAndCoordinatesOf(joins.size()))));
 
         Optional<Dataset> grid = spec.get("group")
                 .get("grid")

@@ -21,6 +21,10 @@ final class RegionNames {
     static List<ResultAxis> axesOf(Job job) {
         return job.grouping().axes().stream()
                 .map(axis -> axis instanceof ResultAxis.Values values
+                                && job.formats().isBeforeFormat9()
+                        ? new ResultAxis.Values(values.dimension().bare())
+                        : axis)
+                .map(axis -> axis instanceof ResultAxis.Values values
                                 && values.name().equals(REGION)
                         ? new RegionNames().named(values, job)
                         : axis)
@@ -33,7 +37,7 @@ final class RegionNames {
         List<String> names = Arrays.stream(axis.labels())
                 .mapToObj(i -> i == (int) i && i >= 0 && i < features.size() ? features.get((int) i) : "")
                 .toList();
-        return features.isEmpty() ? axis : new ResultAxis.Values(REGION, axis.labels(), names);
+        return features.isEmpty() ? axis : new ResultAxis.Values(axis.dimension(), names);
     }
 
     private List<String> featuresOf(Job job) {

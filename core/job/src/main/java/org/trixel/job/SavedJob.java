@@ -1,6 +1,8 @@
 package org.trixel.job;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import org.trixel.job.group.StepPeriods;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
 
@@ -135,7 +138,23 @@ public record SavedJob(Stage stage, String fingerprint) {
 
     /** Whether its result can be stored in a dataset. One that an earlier release saved may lack some marks of its values. */
     public boolean fits(Schema stored) {
-        return withoutMarks(stored).equals(withoutMarks(stage.dataset().schema()));
+        Schema own = stage.dataset().schema();
+        return withoutMarks(stored).equals(withoutMarks(own))
+                && Streams.zip(
+                                dimensionsOf(stored),
+                                dimensionsOf(own),
+                                (held, each) -> held.equals(each) || held.equals(each.bare()))
+                        .allMatch(Boolean::booleanValue);
+    }
+
+    private static Stream<Variable.Dimension> dimensionsOf(Schema schema) {
+        return schema.variables().getFirst().dimensions().stream();
+    }
+
+    /** Whether it, or one of its stages, would pair other levels at a snapshot on the other side of format 9. */
+    public boolean pairsByMeaning() {
+        return Stream.concat(Stream.of(stage), stage.job().stages().stream())
+                .anyMatch(each -> each.job().formulas().pairsByMeaning());
     }
 
     /** For a schema that it {@link #fits}. */
@@ -152,7 +171,11 @@ public record SavedJob(Stage stage, String fingerprint) {
                 schema.timing(),
                 schema.calendar(),
                 schema.variables().stream()
-                        .map(each -> each.with(
+                        .map(each -> new Variable(
+                                each.name(),
+                                each.units(),
+                                Lists.transform(each.dimensions(), Variable.Dimension::bare),
+                                each.scalars(),
                                 schema.timing() == Schema.Timing.BOUNDED
                                                 && stage.job().timeGroups() instanceof StepPeriods
                                                 && each.sampling().isStatistic()

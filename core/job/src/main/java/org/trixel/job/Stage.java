@@ -60,14 +60,20 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
 
     /** Refuses a job that can be no stage. */
     public static Stage of(String name, Job job) {
-        return of(name, job, Map.of());
+        return of(name, job, Map.of(), dimensionsOf(job.grouping()));
     }
 
     /** @param overlaps from {@link HiddenOverlaps#of}, for a dataset that outlasts its job */
     static Stage of(String name, Job job, Map<String, Long> overlaps) {
+        List<Variable.Dimension> dimensions = dimensionsOf(job.grouping()).stream()
+                .map(each -> job.formats().isBeforeFormat9() ? each.bare() : each)
+                .toList();
+        return of(name, job, overlaps, dimensions);
+    }
+
+    private static Stage of(String name, Job job, Map<String, Long> overlaps, List<Variable.Dimension> dimensions) {
         JobField group = job.spec().get("group");
         StageGrid grid = StageGrid.of(job.spaceGroups(), job.driver().schema().geometry(), group);
-        List<Variable.Dimension> dimensions = dimensionsOf(job.grouping());
         long layers = dimensions.stream()
                 .mapToLong(each -> each.values().size())
                 .reduce(job.entries().size(), LongMath::saturatedMultiply);
@@ -121,7 +127,7 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
         }
         for (ValueAxis axis : grouping.by().axes()) {
             MemoryAccount.current().add(MemoryUse.NEW_GRID, (long) Double.BYTES * axis.length());
-            dimensions.add(new Variable.Dimension(axis.name(), Doubles.asList(axis.labels())));
+            dimensions.add(axis.dimension());
         }
         if (hasRegions(grouping)) {
             dimensions.add(numbered("region", 0, (int) grouping.space().count()));

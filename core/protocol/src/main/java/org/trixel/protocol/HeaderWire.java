@@ -62,6 +62,11 @@ public final class HeaderWire {
 
     private void addAxis(ResultDimension axis) {
         header.addDimensionsBuilder().setName(axis.name()).setLength(axis.length());
+        if (!axis.texts().isEmpty()) {
+            header.addCoordinates(variable(axis.name(), List.of(axis.name()), table.attributes(axis))
+                    .addAllTexts(axis.texts()));
+            return;
+        }
         addCoordinate(
                 variable(axis.name(), List.of(axis.name()), table.attributes(axis)),
                 axis.type(),

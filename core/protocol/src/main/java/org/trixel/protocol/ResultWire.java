@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.trixel.model.dataset.TimeSampling;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
@@ -163,7 +164,10 @@ public final class ResultWire {
             case ResultAxis.Values values ->
                 message.getValuesBuilder()
                         .setName(values.name())
-                        .addAllLabels(Doubles.asList(values.labels()))
+                        .addAllLabels(values.dimension().values())
+                        .addAllTexts(values.dimension().texts())
+                        .setUnits(values.dimension().units())
+                        .setTimeKind(values.dimension().timeKind())
                         .addAllNames(values.names());
             case ResultAxis.Curvilinear cells ->
                 message.getCurvilinearBuilder()
@@ -188,8 +192,12 @@ public final class ResultWire {
             case INSTANTS -> decode(axis.getInstants());
             case VALUES ->
                 new ResultAxis.Values(
-                        axis.getValues().getName(),
-                        Doubles.toArray(axis.getValues().getLabelsList()),
+                        new Variable.Dimension(
+                                axis.getValues().getName(),
+                                Doubles.asList(Doubles.toArray(axis.getValues().getLabelsList())),
+                                axis.getValues().getUnits(),
+                                List.copyOf(axis.getValues().getTextsList()),
+                                axis.getValues().getTimeKind()),
                         List.copyOf(axis.getValues().getNamesList()));
             case CYCLE ->
                 new ResultAxis.Cycle(

@@ -75,7 +75,9 @@ public record ExportNote(
                             .mapToObj(axis -> new Variable.Dimension(
                                     dimensions.get(axis).name(),
                                     found.dimensions().get(axis).values(),
-                                    dimensions.get(axis).value()))
+                                    dimensions.get(axis).value(),
+                                    found.dimensions().get(axis).labels(),
+                                    found.dimensions().get(axis).timeKind()))
                             .toList(),
                     scalars.stream()
                             .map(each -> new Variable.ScalarCoordinate(each.name(), each.value()))

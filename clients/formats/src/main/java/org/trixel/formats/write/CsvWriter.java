@@ -83,11 +83,14 @@ final class CsvWriter implements TableWriter {
         List<String> header = new ArrayList<>();
         for (ResultDimension dimension : table.dimensions()) {
             header.add(dimension.name());
+            IntFunction<String> fields = dimension.texts().isEmpty()
+                    ? dimension.labels()
+                    : group -> quoted(dimension.texts().get(group));
             labels.add(
                     dimension.length() > MAX_CACHED_AXIS
-                            ? dimension.labels()
+                            ? fields
                             : IntStream.range(0, dimension.length())
-                                    .mapToObj(dimension.labels())
+                                    .mapToObj(fields)
                                     .toList()::get);
         }
         table.regionNames().ifPresent(names -> {

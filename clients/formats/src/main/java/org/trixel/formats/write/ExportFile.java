@@ -105,6 +105,7 @@ final class ExportFile implements CellSink.Sheet {
             for (int index = 0; index < entry.known().length; index++) {
                 bytes.set(NUMBER, start + index * (inRecords ? recordBytes : Double.BYTES), entry.known()[index]);
             }
+            MemorySegment.copy(entry.text(), 0, bytes, ValueLayout.JAVA_BYTE, start, entry.text().length);
             start += Double.BYTES * entry.count() / (inRecords ? rows : 1);
         }
         var variables = header.dataset.schema().variables();
@@ -197,7 +198,7 @@ final class ExportFile implements CellSink.Sheet {
                                     ? file.addUnlimitedDimension(axis.name())
                                     : file.addDimension(null, axis.name(), axis.length())))
                     .toList();
-            arrays.add(file.addVariable(null, entry.name(), DataType.DOUBLE, shape));
+            arrays.add(file.addVariable(null, entry.name(), entry.isText() ? DataType.CHAR : DataType.DOUBLE, shape));
             entry.attributes()
                     .forEach((name, value) ->
                             file.addVariableAttribute(arrays.getLast(), NetcdfSkeleton.attribute(name, value)));

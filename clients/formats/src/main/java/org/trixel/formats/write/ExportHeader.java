@@ -30,16 +30,30 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.SnapshotName;
 
-/** The names, dimensions and attributes of one exported file, in CF's terms. Every array is float64. */
+/** The names, dimensions and attributes of one exported file, in CF's terms. Every array is float64, or text in words of as many bytes. */
 final class ExportHeader {
     private static final Pattern NOT_IN_NAMES = Pattern.compile("^[.@+-]|[^\\w.@+-]");
 
     record Axis(String name, int length) {}
 
-    /** @param known its values; none if they come with the cells */
-    record Entry(String name, List<Axis> axes, Map<String, Object> attributes, double[] known) {
+    /**
+     * @param known its values; none if they come with the cells
+     * @param text its bytes in place of numbers, or none
+     */
+    record Entry(String name, List<Axis> axes, Map<String, Object> attributes, double[] known, byte[] text) {
+        Entry(String name, List<Axis> axes, Map<String, Object> attributes, double[] known) {
+            this(name, axes, attributes, known, new byte[0]);
+        }
+
+        boolean isText() {
+            return text.length > 0;
+        }
+
+        /** Of its words of eight bytes. */
         long count() {
-            return axes.stream().mapToLong(Axis::length).reduce(1, Math::multiplyExact);
+            return isText()
+                    ? text.length / Double.BYTES
+                    : axes.stream().mapToLong(Axis::length).reduce(1, Math::multiplyExact);
         }
     }
 
@@ -175,14 +189,20 @@ final class ExportHeader {
                 .toArray();
     }
 
-    /** A meaning is the labels of levels that are only numbered, and otherwise their units. */
     private Axis addLevels(Variable.Dimension dimension) {
         // A reader would take it for the steps.
         String name = Ascii.equalsIgnoreCase(dimension.name(), "time") ? "class" : dimension.name();
         Axis axis = new Axis(unused(name), dimension.values().size());
-        String meaning = dimension.meaning();
-        Map<String, Object> attributes =
-                meaning.isEmpty() ? Map.of() : Map.of(meaning.contains(", ") ? "labels" : "units", meaning);
+        if (!dimension.texts().isEmpty()) {
+            var text = PaddedText.of(dimension.texts(), Double.BYTES);
+            List<Axis> axes = List.of(axis, new Axis(unused(name + "_length"), text.width()));
+            entries.add(new Entry(axis.name(), axes, PaddedText.ATTRIBUTES, new double[0], text.bytes()));
+            return axis;
+        }
+        Map<String, Object> attributes = new TreeMap<>(dimension.attributes());
+        if (!dimension.meaning().isEmpty()) {
+            attributes.put(dimension.isText() ? "labels" : "units", dimension.meaning());
+        }
         entries.add(new Entry(axis.name(), List.of(axis), attributes, Doubles.toArray(dimension.values())));
         return axis;
     }

@@ -2,7 +2,6 @@ package org.trixel.formats.write;
 
 import com.google.common.base.Suppliers;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +28,7 @@ import ucar.nc2.Variable;
  */
 final class NetcdfSkeleton {
     private final NetcdfFileWriter file;
+    private final Map<Variable, PaddedText> texts = new LinkedHashMap<>();
 
     private NetcdfSkeleton(NetcdfFileWriter file) {
         this.file = file;
@@ -42,6 +42,9 @@ final class NetcdfSkeleton {
 
     /** The bytes that one value of a coordinate takes, with its bounds. */
     static int bytesOf(ResultDimension dimension) {
+        if (!dimension.texts().isEmpty()) {
+            return textOf(dimension).width();
+        }
         return typeOf(dimension).getSize() * (dimension.bounds().isPresent() ? 3 : 1);
     }
 
@@ -54,14 +57,19 @@ final class NetcdfSkeleton {
         file.setFill(false);
         table.attributes().forEach((name, value) -> file.addGroupAttribute(null, attribute(name, value)));
         List<ucar.nc2.Dimension> dimensions = new ArrayList<>();
-        List<Variable> coordinates = new ArrayList<>();
+        Map<Variable, ResultDimension> coordinates = new LinkedHashMap<>();
         for (ResultDimension dimension : table.dimensions()) {
             dimensions.add(
                     hasRecords && dimensions.isEmpty()
                             ? file.addUnlimitedDimension(dimension.name())
                             : file.addDimension(null, dimension.name(), dimension.length()));
-            coordinates.add(define(
-                    dimension.name(), typeOf(dimension), List.of(dimensions.getLast()), table.attributes(dimension)));
+            if (dimension.texts().isEmpty()) {
+                List<ucar.nc2.Dimension> own = List.of(dimensions.getLast());
+                coordinates.put(
+                        define(dimension.name(), typeOf(dimension), own, table.attributes(dimension)), dimension);
+            } else {
+                defineText(table, dimension.name(), dimensions.getLast(), textOf(dimension));
+            }
         }
         Map<ResultDimension, Variable> bounds = defineBounds(table, dimensions);
         Optional<Variable> crs = table.crsName().map(name -> define(name, DataType.INT, List.of(), ResultTable.CRS));
@@ -70,9 +78,9 @@ final class NetcdfSkeleton {
                 .forEach(each -> positions.put(
                         define(each.name(), DataType.DOUBLE, ResultTable.lastTwo(dimensions), each.attributes()),
                         each.degrees()));
-        Optional<Array> names = table.regionNames().map(NetcdfSkeleton::characters);
-        Optional<Variable> namesVariable =
-                names.map(array -> defineNames(table, dimensions.get(table.regionDimension()), array));
+        Optional<PaddedText> names = table.regionNames().map(list -> PaddedText.of(list, 1));
+        names.ifPresent(
+                text -> defineText(table, ResultDimension.REGION_NAME, dimensions.get(table.regionDimension()), text));
         for (ResultLayout.Entry entry : table.entries()) {
             Map<String, Object> attributes = table.attributes(entry);
             attributes.put("_FillValue", Double.NaN);
@@ -81,11 +89,9 @@ final class NetcdfSkeleton {
         }
         file.create();
         try {
-            for (int i = 0; i < coordinates.size(); i++) {
-                Variable coordinate = coordinates.get(i);
+            for (Map.Entry<Variable, ResultDimension> each : coordinates.entrySet()) {
                 HyperslabWriter.writeCoordinate(
-                        table.dimensions().get(i),
-                        (origin, extent, values) -> write(coordinate, origin, extent, values[0]));
+                        each.getValue(), (origin, extent, values) -> write(each.getKey(), origin, extent, values[0]));
             }
             for (Map.Entry<ResultDimension, Variable> each : bounds.entrySet()) {
                 HyperslabWriter.writeBounds(
@@ -100,8 +106,8 @@ final class NetcdfSkeleton {
             if (crs.isPresent()) {
                 write(crs.get(), new int[0], Array.factory(DataType.INT, new int[0]));
             }
-            if (names.isPresent()) {
-                write(namesVariable.orElseThrow(), new int[2], names.get());
+            for (Map.Entry<Variable, PaddedText> each : texts.entrySet()) {
+                write(each.getKey(), new int[2], each.getValue().toArray());
             }
         } finally {
             file.close();
@@ -121,12 +127,15 @@ final class NetcdfSkeleton {
         return bounds;
     }
 
-    private Variable defineNames(ResultTable table, ucar.nc2.Dimension regions, Array characters) {
+    private void defineText(ResultTable table, String name, ucar.nc2.Dimension along, PaddedText text) {
         // Readers would take an entry of the same name for this dimension's coordinate.
-        String name = table.unusedName("region_name_length");
-        ucar.nc2.Dimension length = file.addDimension(null, name, characters.getShape()[1]);
-        return define(
-                ResultDimension.REGION_NAME, DataType.CHAR, List.of(regions, length), Map.of("_Encoding", "utf-8"));
+        ucar.nc2.Dimension length = file.addDimension(null, table.unusedName(name + "_length"), text.width());
+        texts.put(define(name, DataType.CHAR, List.of(along, length), PaddedText.ATTRIBUTES), text);
+    }
+
+    /** A record pads each of its variables to four bytes. */
+    private static PaddedText textOf(ResultDimension dimension) {
+        return PaddedText.of(dimension.texts(), Integer.BYTES);
     }
 
     private Variable define(
@@ -163,18 +172,5 @@ final class NetcdfSkeleton {
                                 .toArray()));
             default -> new Attribute(name, value.toString());
         };
-    }
-
-    private static Array characters(List<String> names) {
-        List<byte[]> encoded = names.stream()
-                .map(name -> name.getBytes(StandardCharsets.UTF_8))
-                .toList();
-        int width = encoded.stream().mapToInt(bytes -> bytes.length).max().orElseThrow();
-        char[] characters = new char[names.size() * width];
-        for (int name = 0; name < names.size(); name++) {
-            new String(encoded.get(name), StandardCharsets.ISO_8859_1)
-                    .getChars(0, encoded.get(name).length, characters, name * width);
-        }
-        return Array.factory(DataType.CHAR, new int[] {names.size(), width}, characters);
     }
 }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.io.LittleEndianDataOutputStream;
 import dev.zarr.zarrjava.ZarrException;
 import dev.zarr.zarrjava.core.Attributes;
 import dev.zarr.zarrjava.store.FilesystemStore;
@@ -17,11 +18,13 @@ import dev.zarr.zarrjava.v3.Array;
 import dev.zarr.zarrjava.v3.DataType;
 import dev.zarr.zarrjava.v3.Group;
 import dev.zarr.zarrjava.v3.GroupMetadata;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -30,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -134,6 +138,10 @@ final class ZarrWriter implements TableWriter {
             if (dimension.name().equals(ResultDimension.REGION)) {
                 table.regionNames().ifPresent(names -> attributes.put("names", names));
             }
+            if (!dimension.texts().isEmpty()) {
+                writeTexts(dimension, attributes);
+                continue;
+            }
             DataType type = dimension.type() == ResultDimension.Type.DOUBLE ? DataType.FLOAT64 : DataType.INT64;
             Array array = define(
                     dimension.name(), type, List.of(dimension.name()), new int[] {dimension.length()}, 1, attributes);
@@ -169,6 +177,44 @@ final class ZarrWriter implements TableWriter {
                     table.entries().size(),
                     table.attributes(entry)));
         }
+    }
+
+    /** The library has no arrays of strings. A chunk of them has their count, and then each one's length and bytes. */
+    private void writeTexts(ResultDimension dimension, Map<String, Object> attributes) throws IOException {
+        checkName(dimension.name());
+        Map<String, Object> metadata = new TreeMap<>(Map.of(
+                "zarr_format",
+                3,
+                "node_type",
+                "array",
+                "shape",
+                List.of(dimension.length()),
+                "data_type",
+                "string",
+                "chunk_grid",
+                Map.of("name", "regular", "configuration", Map.of("chunk_shape", List.of(dimension.length()))),
+                "chunk_key_encoding",
+                Map.of("name", "default"),
+                "fill_value",
+                "",
+                "codecs",
+                List.of(Map.of("name", "vlen-utf8", "configuration", Map.of())),
+                "dimension_names",
+                List.of(dimension.name()),
+                "attributes",
+                attributes));
+        var bytes = new ByteArrayOutputStream();
+        var chunk = new LittleEndianDataOutputStream(bytes);
+        chunk.writeInt(dimension.length());
+        for (String text : dimension.texts()) {
+            byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+            chunk.writeInt(encoded.length);
+            chunk.write(encoded);
+        }
+        group.storeHandle.resolve(dimension.name(), "c", "0").set(ByteBuffer.wrap(bytes.toByteArray()));
+        group.storeHandle
+                .resolve(dimension.name(), METADATA)
+                .set(ByteBuffer.wrap(new ObjectMapper().writeValueAsBytes(metadata)));
     }
 
     private Array define(

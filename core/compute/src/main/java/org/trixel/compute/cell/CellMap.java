@@ -1,6 +1,7 @@
 package org.trixel.compute.cell;
 
 import org.trixel.compute.scan.CellCentres;
+import org.trixel.job.expression.CellCoordinate;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -17,14 +18,16 @@ final class CellMap {
     private static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);
     private static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);
 
+    private final RectilinearGrid grid;
+    private final int blocksPerRow;
     private final int[] blocks;
     private final int[] offsets;
 
     CellMap(Join join, Patch driver) {
-        RectilinearGrid grid = PartnerGrid.gridOf(join);
+        grid = PartnerGrid.gridOf(join);
         GridExtents extents = GridExtents.of(grid);
         CellCentres centres = CellCentres.of(driver);
-        int blocksPerRow = PartnerGrid.blockOf(grid, GridPatch.ROWS, 0);
+        blocksPerRow = PartnerGrid.blockOf(grid, GridPatch.ROWS, 0);
         int[] rows = extents.rowsOf(centres.latitudes());
         int[] columns = extents.columnsOf(centres.longitudes());
         // In place, and with shifts and no branch, so that it becomes vector code.
@@ -50,12 +53,23 @@ final class CellMap {
         return unmatched;
     }
 
+    private double coordinateOf(int cell, CellCoordinate coordinate, long time) {
+        int row = blocks[cell] / blocksPerRow * GridPatch.ROWS + offsets[cell] / GridPatch.COLUMNS;
+        int column = blocks[cell] % blocksPerRow * GridPatch.COLUMNS + offsets[cell] % GridPatch.COLUMNS;
+        return coordinate.of(grid.latitude(row), grid.longitude(column), time);
+    }
+
     /** Writes the partner's value for each of a range of the cells, or NaN, at the same place. */
     void gather(PartnerGrid partner, int layer, int step, int[] cells, int from, int to, double[] values) {
         for (int i = from; i < to; ) {
             int block = blocks[cells[i]];
             if (step == PartnerGrid.NO_STEP || block == OUTSIDE) {
                 values[i++] = Double.NaN;
+                continue;
+            }
+            if (CellCoordinate.isLayer(layer)) {
+                values[i] = coordinateOf(cells[i], CellCoordinate.ofLayer(layer), partner.timeOf(step));
+                i++;
                 continue;
             }
             double[] source = partner.values(block, step, layer);

@@ -9,6 +9,7 @@ import org.trixel.compute.match.search.QueryPoints;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.compute.task.TileInput;
+import org.trixel.job.expression.CellCoordinate;
 import org.trixel.job.join.Join;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.Layer;
@@ -76,6 +77,14 @@ public final class IndexMatcher {
         public void read(int layer, int[] cells, int count, double[] values) {
             if (partnerStep == PartnerSteps.NONE) {
                 Arrays.fill(values, 0, count, Double.NaN);
+                return;
+            }
+            if (CellCoordinate.isLayer(layer)) {
+                CellCoordinate coordinate = CellCoordinate.ofLayer(layer);
+                for (int i = 0; i < count; i++) {
+                    values[i] = coordinate.of(
+                            driver.latitude(cells[i]), driver.longitude(cells[i]), steps.timeOf(partnerStep));
+                }
                 return;
             }
             int found = 0;

@@ -77,6 +77,7 @@ public final class GridScanner implements TileScanner {
         return job.driver().schema().geometry() instanceof RectilinearGrid
                 && job.joins().stream().allMatch(GridScanner::supports)
                 && !job.hasRunningValues()
+                && !job.formulas().readsCellCoordinates()
                 && job.spaceGroups().followFromCentres()
                 && VisitCursor.decidesLayersAndCategories(job);
     }

@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.match.PartnerReader;
 import org.trixel.compute.scan.CellCentres;
+import org.trixel.compute.scan.CoordinateLayers;
 import org.trixel.compute.scan.DriverLayers;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
+import org.trixel.job.expression.CellCoordinate;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.LayerSelection;
 import org.trixel.model.dataset.Geometry;
@@ -149,6 +151,8 @@ final class CellInputs {
             System.arraycopy(requireNonNull(weights), 0, values, 0, count);
         } else if (input.expression() instanceof Expression.Value value) {
             read(value, cells, count, values);
+        } else if (input.expression() instanceof Expression.OfCell(int join, CellCoordinate coordinate)) {
+            readCoordinate(join, coordinate.layer(), cells, count, values);
         } else if (input.expression() instanceof Expression.Running(int index)) {
             requireNonNull(running).read(index, cells, count, values);
         } else if (!input.isUniform()) {
@@ -157,6 +161,17 @@ final class CellInputs {
             fillByTime(input.expression(), cells, count, values);
         } else {
             Arrays.fill(values, 0, count, visit.valueOf(input.expression()));
+        }
+    }
+
+    private void readCoordinate(int join, int layer, int[] cells, int count, double[] values) {
+        if (join == Expression.Value.DRIVER) {
+            CoordinateLayers.decode(patch, layer, step, someValues);
+            for (int i = 0; i < count; i++) {
+                values[i] = someValues[cells[i]];
+            }
+        } else {
+            partners.get(join).read(layer, cells, count, values);
         }
     }
 

@@ -44,6 +44,7 @@ record DayRecipe(
                 || job.driver().schema().isTimeless()
                 || !job.formulas().loops().names().isEmpty()
                 || !job.formulas().selections().isEmpty()
+                || job.formulas().readsCellCoordinates()
                 || !job.grouping().by().axes().isEmpty()
                 || !BoxGroups.suit(job)) {
             return List.of();

@@ -56,6 +56,7 @@ public final class JobReuse {
                 text,
                 job.formats().hasEarlierRules(),
                 job.formats().isBeforeFormat8(),
+                job.formats().isBeforeFormat9(),
                 job.notesOccupiedRegions(),
                 checksumOfPlaces(job.spaceGroups()));
     }

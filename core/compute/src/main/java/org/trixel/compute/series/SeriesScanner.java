@@ -69,6 +69,7 @@ public final class SeriesScanner implements TileScanner {
         return job.driver().schema().geometry() instanceof RectilinearGrid
                 && job.joins().stream().allMatch(join -> join.match() instanceof Match.Cell)
                 && job.formulas().runningColumns() <= MAX_RUNNING_COLUMNS
+                && !job.formulas().readsCellCoordinates()
                 && VisitCursor.decidesLayersAndCategories(job)
                 && new StatePlan(job.aggregates())
                         .onlyMoments()

@@ -83,6 +83,13 @@ public sealed interface Expression {
 
     record Longitude() implements Input {}
 
+    /**
+     * A partner's own position or time, or the driving cell's stamp.
+     *
+     * @param join as in {@link Value}
+     */
+    record OfCell(int join, CellCoordinate coordinate) implements Input {}
+
     /** Under {@code regrid}, the cell's weight in the group that it is being added to. */
     record Weight() implements Input {}
 

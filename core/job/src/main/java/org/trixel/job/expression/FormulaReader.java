@@ -52,6 +52,7 @@ public final class FormulaReader {
         JobFormulas formulas = new JobFormulas(
                 nameResolver.loops(),
                 nameResolver.selections(),
+                nameResolver.loopLabels().differsFromNumbers(),
                 values,
                 condition,
                 groupKeys,

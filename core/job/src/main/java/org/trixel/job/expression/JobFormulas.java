@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -13,10 +15,13 @@ import java.util.stream.Stream;
  * and the aggregates' arguments are evaluated for each visit, and the entries for each group, from its aggregates.
  *
  * @param usesAnalyses whether their text has anything that came with the catalog's format 7
+ *
+ * @param pairsByMeaning whether its levels pair otherwise by their labels' meaning than by their numbers
  */
 public record JobFormulas(
         Loops loops,
         List<LayerSelection> selections,
+        boolean pairsByMeaning,
         List<RunningValue> running,
         Optional<Expression> where,
         List<Expression> groupKeys,
@@ -24,7 +29,8 @@ public record JobFormulas(
         List<ComputeEntry> entries,
         boolean usesAnalyses) {
     public JobFormulas with(Optional<Expression> filter) {
-        return new JobFormulas(loops, selections, running, filter, groupKeys, aggregates, entries, usesAnalyses);
+        return new JobFormulas(
+                loops, selections, pairsByMeaning, running, filter, groupKeys, aggregates, entries, usesAnalyses);
     }
 
     /** The layers that may be read from one join, or from {@link Expression.Value#DRIVER}, ascending. */
@@ -38,6 +44,23 @@ public record JobFormulas(
             }
         }
         return layers.stream().toArray();
+    }
+
+    /** Those of {@link #layersOf}, after any that stand for a {@link CellCoordinate} of the join's partners. */
+    public int[] layersAndCoordinatesOf(int join) {
+        IntStream coordinates = Stream.of(CellCoordinate.values())
+                .filter(coordinate -> reads(new Expression.OfCell(join, coordinate)::equals))
+                .mapToInt(CellCoordinate::layer);
+        return IntStream.concat(coordinates, IntStream.of(layersOf(join))).toArray();
+    }
+
+    /** Only the general path can give those. */
+    public boolean readsCellCoordinates() {
+        return reads(Expression.OfCell.class::isInstance);
+    }
+
+    private boolean reads(Predicate<Expression> test) {
+        return perVisit().anyMatch(formula -> formula.contains(test));
     }
 
     /** One of the layers of the variable that a value is read from. */

@@ -31,6 +31,14 @@ public final class LevelIndex {
         levels.remove(Double.NaN);
     }
 
+    /** For the numbers of another dimension, each with the level here that means the same. */
+    LevelIndex(List<Double> coordinates, int[] meant) {
+        MemoryAccount.current().add(MemoryUse.LAYERS, BYTES_PER_LEVEL * coordinates.size());
+        for (int index = 0; index < meant.length; index++) {
+            levels.put(coordinates.get(index) + 0.0, meant[index]);
+        }
+    }
+
     /** {@link #NONE} if the coordinate is missing, or no level's. */
     public int levelOf(double coordinate) {
         return levels.getOrDefault(coordinate + 0.0, NONE);

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import org.trixel.job.text.JobField;
+import org.trixel.job.text.JobFormats;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
@@ -30,6 +31,8 @@ public final class NameResolver {
     private final List<String> aliases;
     private final JobField select;
     private final Loops loops;
+    private final LoopLabels loopLabels;
+    private final JobFormats formats;
     private final List<String> running;
     private final boolean hasWeights;
     private final IdentityHashMap<JobField, Expression> formulas = new IdentityHashMap<>();
@@ -40,7 +43,14 @@ public final class NameResolver {
 
     /** @param datasets by alias: the driver first, then the joins in order */
     public NameResolver(
-            Map<String, Dataset> datasets, JobField select, Loops loops, List<String> running, boolean hasWeights) {
+            Map<String, Dataset> datasets,
+            JobField select,
+            Loops loops,
+            List<String> running,
+            boolean hasWeights,
+            JobFormats formats) {
+        this.formats = formats;
+        loopLabels = new LoopLabels(loops, formats.isBeforeFormat9());
         this.running = running;
         this.hasWeights = hasWeights;
         this.datasets = datasets;
@@ -52,6 +62,10 @@ public final class NameResolver {
 
     public Loops loops() {
         return loops;
+    }
+
+    public LoopLabels loopLabels() {
+        return loopLabels;
     }
 
     /** Those of the variables that have been resolved so far. */
@@ -110,8 +124,26 @@ public final class NameResolver {
     }
 
     /** @param place where the name is used, for messages */
-    Expression.Value resolve(String alias, String name, JobField place) {
-        return resolved.computeIfAbsent(List.of(alias, name), _ -> resolveAnew(alias, name, place));
+    Expression.Input resolve(String alias, String name, JobField place) {
+        Dataset dataset = datasets.get(alias);
+        Optional<CellCoordinate> coordinate = CellCoordinate.named(name)
+                .filter(_ -> dataset != null && dataset.schema().variable(name).isEmpty());
+        return coordinate.isPresent()
+                ? resolve(alias, coordinate.get(), place)
+                : resolved.computeIfAbsent(List.of(alias, name), _ -> resolveAnew(alias, name, place));
+    }
+
+    private Expression.Input resolve(String alias, CellCoordinate coordinate, JobField place) {
+        formats.requireFormat9(place, "an alias's own lat, lon or time");
+        Dataset dataset = requireNonNull(datasets.get(alias));
+        if (coordinate == CellCoordinate.TIME && dataset.schema().isTimeless()) {
+            throw place.refusal("dataset '%s' is timeless, so there is no '%s.time'.", dataset.name(), alias);
+        }
+        int join = aliases.indexOf(alias) - 1;
+        if (join != Expression.Value.DRIVER || coordinate == CellCoordinate.TIME) {
+            return new Expression.OfCell(join, coordinate);
+        }
+        return coordinate == CellCoordinate.LATITUDE ? new Expression.Latitude() : new Expression.Longitude();
     }
 
     private Expression.Value resolveAnew(String alias, String name, JobField place) {
@@ -139,10 +171,13 @@ public final class NameResolver {
                     ? formulas.get(choice)
                     : loops.variable(dimension.name()).orElse(null);
             if (formula != null) {
-                picks.add(pick(formula, dimension, stride, choice));
+                Optional<LevelIndex> byMeaning = formula instanceof Expression.LoopVariable loop
+                        ? loopLabels.indexFor(loop, alias, variable, dimension, choice)
+                        : Optional.empty();
+                picks.add(pick(formula, dimension, byMeaning.orElseGet(() -> indexFor(dimension)), stride, choice));
             } else {
                 choice.required("'%s.%s' has that dimension, so pick one of %s. To visit them all, use 'for_each'."
-                        .formatted(alias, name, list(dimension.values())));
+                        .formatted(alias, name, LabelChoice.choices(dimension)));
                 layer += stride * indexOf(choice, dimension);
             }
         }
@@ -153,12 +188,12 @@ public final class NameResolver {
         return new Expression.Value(alias, join, ~(selections.size() - 1));
     }
 
-    private LayerSelection.Pick pick(Expression formula, Variable.Dimension dimension, int stride, JobField place) {
+    private LayerSelection.Pick pick(
+            Expression formula, Variable.Dimension dimension, LevelIndex index, int stride, JobField place) {
         YieldPoint.offer();
         DoubleStream coordinates = formula instanceof Expression.LoopVariable variable
                 ? loops.setOf(variable).stream()
                 : dimension.values().stream().mapToDouble(Double::doubleValue);
-        LevelIndex index = indexFor(dimension);
         int[] candidates = coordinates
                 .mapToInt(coordinate -> levelOf(coordinate, index, place))
                 .filter(level -> level != LevelIndex.NONE)
@@ -179,8 +214,12 @@ public final class NameResolver {
             throw choices.refusal("dataset '%s' has no further dimensions. Remove this selection.", dataset.name());
         }
         choices.withKeys(dimensions.keySet().toArray(String[]::new)).members().forEach((name, choice) -> {
-            if (choice.isNumber()) {
-                indexOf(choice, requireNonNull(dimensions.get(name)));
+            Variable.Dimension dimension = requireNonNull(dimensions.get(name));
+            if (!choice.isSingleValue()) {
+                formats.requireFormat9(choice, "a selection by label");
+            }
+            if (labelled(choice, dimension).isPresent() || choice.isNumber()) {
+                indexOf(choice, dimension);
             } else {
                 formulas.put(choice, new ExpressionBuilder(choice, this, List.of()).coordinate());
             }
@@ -191,19 +230,26 @@ public final class NameResolver {
         if (namesakes.stream().allMatch(namesakes.getFirst()::equals)) {
             return namesakes.getFirst();
         }
+        boolean haveSameUnits =
+                namesakes.stream().map(Variable.Dimension::units).distinct().count() == 1;
         return new Variable.Dimension(
                 namesakes.getFirst().name(),
                 namesakes.stream()
                         .flatMap(dimension -> dimension.values().stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                haveSameUnits ? namesakes.getFirst().units() : "");
+    }
+
+    private Optional<Double> labelled(JobField choice, Variable.Dimension dimension) {
+        return formats.isBeforeFormat9() ? Optional.empty() : LabelChoice.numberOf(choice, dimension, loops);
     }
 
     private int indexOf(JobField choice, Variable.Dimension dimension) {
-        int level = levelOf(choice.number(), indexFor(dimension), choice);
+        int level = levelOf(labelled(choice, dimension).orElseGet(choice::number), indexFor(dimension), choice);
         if (level == LevelIndex.NONE) {
             throw choice.refusal(
-                    "the dimension has no value %s. Pick one of %s.", choice.text(), list(dimension.values()));
+                    "the dimension has no value %s. Pick one of %s.", choice.text(), LabelChoice.choices(dimension));
         }
         return level;
     }

@@ -1,8 +1,11 @@
 package org.trixel.job.expression;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.trixel.model.dataset.Variable;
 
 /**
  * Distinct finite numbers in a given order: the values of a loop variable, or the labels of groups by value. Immutable.
@@ -16,6 +19,11 @@ public sealed interface NumberSet {
 
     /** {@link #ABSENT} unless the number equals a member. */
     int indexOf(double number);
+
+    /** The dimension whose values its members are, in order, if it comes from one or states what they mean. */
+    default Optional<Variable.Dimension> labels() {
+        return Optional.empty();
+    }
 
     default DoubleStream stream() {
         return IntStream.range(0, size()).mapToDouble(this::get);
@@ -40,15 +48,26 @@ public sealed interface NumberSet {
         private final double[] members;
         private final double[] sorted;
         private final int[] indexOfRank;
+        private final Optional<Variable.Dimension> labels;
+
+        Listed(Variable.Dimension labels) {
+            this(labels.values(), Optional.of(labels));
+        }
 
         /** The members must be distinct and finite. */
-        Listed(DoubleStream numbers) {
-            members = numbers.map(number -> number + 0.0).toArray();
+        Listed(List<Double> numbers, Optional<Variable.Dimension> labels) {
+            this.labels = labels;
+            members = numbers.stream().mapToDouble(number -> number + 0.0).toArray();
             sorted = Arrays.stream(members).sorted().toArray();
             indexOfRank = new int[members.length];
             for (int index = 0; index < members.length; index++) {
                 indexOfRank[Arrays.binarySearch(sorted, members[index])] = index;
             }
+        }
+
+        @Override
+        public Optional<Variable.Dimension> labels() {
+            return labels;
         }
 
         @Override

@@ -3,15 +3,18 @@ package org.trixel.job.expression;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.trixel.job.text.JobField;
+import org.trixel.job.text.JobFormats;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.work.YieldPoint;
 
-/** Reads a {@link NumberSet}: a list of numbers, {@code A..B}, or {@code alias.dimension}. */
+/** Reads a {@link NumberSet}: a list of numbers or of labels, {@code A..B}, {@code alias.dimension}, or numbers with what they mean. */
 public final class SetReader {
     public static final int MAX_MEMBERS = 1_000_000;
 
@@ -19,15 +22,22 @@ public final class SetReader {
     private static final Pattern DIMENSION = Pattern.compile("([A-Za-z_]\\w*)\\.([\"']?)(.+)\\2");
 
     private final Map<String, Dataset> datasets;
+    private final JobFormats formats;
 
     /** @param datasets by alias */
-    public SetReader(Map<String, Dataset> datasets) {
+    public SetReader(Map<String, Dataset> datasets, JobFormats formats) {
+        this.formats = formats;
         this.datasets = datasets;
     }
 
     public NumberSet read(JobField field) {
         if (field.isList()) {
-            return listed(field.items().stream().map(JobField::number).toList(), field);
+            return field.items().stream().allMatch(JobField::isNumber) || formats.isBeforeFormat9()
+                    ? new NumberSet.Listed(numbers(field), Optional.empty())
+                    : ofText(field, Optional.empty());
+        }
+        if (!field.isSingleValue()) {
+            return stated(field);
         }
         Matcher range = RANGE.matcher(field.text());
         if (range.matches()) {
@@ -36,7 +46,40 @@ public final class SetReader {
             checkSize(size, field);
             return new NumberSet.Consecutive((double) first, (int) size);
         }
-        return listed(dimension(field).values(), field);
+        Variable.Dimension dimension = dimension(field);
+        checkDistinct(dimension.values(), field);
+        return new NumberSet.Listed(dimension);
+    }
+
+    private NumberSet stated(JobField field) {
+        formats.requireFormat9(field, "a set with units or labels");
+        if (field.get("labels").isPresent()) {
+            return ofText(
+                    field.withKeys("labels", "values").get("labels"),
+                    field.get("values").optional().map(SetReader::numbers));
+        }
+        String advice = "Write {values: [500, 850], units: hPa}, or {labels: [red, green]}.";
+        field.withKeys("values", "units", "labels");
+        String units = field.get("units").required(advice).text();
+        List<Double> values = numbers(field.get("values").required(advice));
+        return new NumberSet.Listed(new Variable.Dimension("", values, units));
+    }
+
+    private static NumberSet ofText(JobField field, Optional<List<Double>> numbers) {
+        List<String> labels = field.items().stream().map(JobField::text).toList();
+        checkSize(labels.size(), field);
+        List<Double> values = numbers.orElseGet(
+                () -> IntStream.range(0, labels.size()).asDoubleStream().boxed().toList());
+        if (Set.copyOf(labels).size() != labels.size() || values.size() != labels.size()) {
+            throw field.refusal("list distinct labels, and if they have 'values', one for each.");
+        }
+        return new NumberSet.Listed(new Variable.Dimension("", values, "", labels, ""));
+    }
+
+    private static List<Double> numbers(JobField list) {
+        List<Double> numbers = list.items().stream().map(JobField::number).toList();
+        checkDistinct(numbers, list);
+        return numbers;
     }
 
     private Variable.Dimension dimension(JobField field) {
@@ -63,7 +106,7 @@ public final class SetReader {
         return NameResolver.union(namesakes);
     }
 
-    private static NumberSet listed(List<Double> numbers, JobField field) {
+    private static void checkDistinct(List<Double> numbers, JobField field) {
         YieldPoint.offer();
         checkSize(numbers.size(), field);
         Set<Double> seen = new HashSet<>();
@@ -72,7 +115,6 @@ public final class SetReader {
                 throw field.refusal("%s is repeated, or is not finite. List distinct numbers.", number);
             }
         }
-        return new NumberSet.Listed(numbers.stream().mapToDouble(Double::doubleValue));
     }
 
     private static void checkSize(long size, JobField field) {

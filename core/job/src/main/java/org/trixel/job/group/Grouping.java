@@ -50,7 +50,7 @@ public record Grouping(
     }
 
     public List<ResultAxis> axes() {
-        Stream<ResultAxis> values = by.axes().stream().map(axis -> new ResultAxis.Values(axis.name(), axis.labels()));
+        Stream<ResultAxis> values = by.axes().stream().map(axis -> new ResultAxis.Values(axis.dimension()));
         return Streams.concat(time.axis().stream(), values, space.axes().stream())
                 .toList();
     }

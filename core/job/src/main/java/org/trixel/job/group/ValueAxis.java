@@ -1,8 +1,10 @@
 package org.trixel.job.group;
 
+import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.NumberSet;
+import org.trixel.model.dataset.Variable;
 
 /** One line of a job's {@code by}: a dimension of the result, along which visits are sorted by a formula's value. */
 public sealed interface ValueAxis {
@@ -19,6 +21,11 @@ public sealed interface ValueAxis {
 
     double[] labels();
 
+    /** Its name and its labels, with what they mean. */
+    default Variable.Dimension dimension() {
+        return new Variable.Dimension(name(), Doubles.asList(labels()));
+    }
+
     /** A group for each member of a set. */
     record Members(String name, Expression key, NumberSet set) implements ValueAxis {
         @Override
@@ -34,6 +41,11 @@ public sealed interface ValueAxis {
         @Override
         public double[] labels() {
             return set.stream().toArray();
+        }
+
+        @Override
+        public Variable.Dimension dimension() {
+            return set.labels().map(labels -> labels.named(name)).orElseGet(ValueAxis.super::dimension);
         }
     }
 

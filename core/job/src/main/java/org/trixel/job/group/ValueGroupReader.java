@@ -30,6 +30,15 @@ public final class ValueGroupReader {
                 .toList());
     }
 
+    /** Once all formulas are read, gives the groups of each loop variable the labels of the levels that it picks. */
+    public ValueGroups labelled(ValueGroups groups, JobField by) {
+        return new ValueGroups(groups.axes().stream()
+                .map(axis -> axis instanceof ValueAxis.Members(String name, Expression.LoopVariable loop, var set)
+                        ? new ValueAxis.Members(name, loop, names.loopLabels().labelled(set, loop, by.get(name)))
+                        : axis)
+                .toList());
+    }
+
     private ValueAxis axis(String name, JobField field) {
         FormulaReader.checkName(name, field);
         if (field.isSingleValue()) {

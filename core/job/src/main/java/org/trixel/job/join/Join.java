@@ -53,6 +53,7 @@ public final class Join {
 
     /**
      * The layers of the dataset that the job uses, ascending. There may be none: the join still counts as unmatched.
+     * Negative ones stand for the partners' own coordinates.
      */
     public int[] layers() {
         return layers.clone();

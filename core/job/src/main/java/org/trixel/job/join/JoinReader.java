@@ -1,7 +1,9 @@
 package org.trixel.job.join;
 
 import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.job.expression.CellCoordinate;
 import org.trixel.job.group.StampRule;
 import org.trixel.job.text.JobField;
 import org.trixel.mesh.Distance;
@@ -34,6 +36,12 @@ public final class JoinReader {
         YieldPoint.offer();
         Match match = match();
         checkTimesAreComparable();
+        if (match instanceof Match.Reducing && IntStream.of(layers).anyMatch(CellCoordinate::isLayer)) {
+            throw field.refusal(
+                    "this match finds many partners, so '%s' has no one lat, lon or time. Match by nearest, or use the"
+                            + " driving cell's lat, lon and time.",
+                    alias);
+        }
         return new Join(alias, partner, match, eligibility(match), layers);
     }
 

@@ -30,6 +30,15 @@ public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered
         return ofSnapshot < 9;
     }
 
+    /** Refuses what only a snapshot with the rules of format 9 can answer. */
+    public void requireFormat9(JobField place, String feature) {
+        if (isBeforeFormat9()) {
+            throw place.refusal(
+                    "%s needs a version from 'trixel upgrade finalize' on. Finish the upgrade, or read a later snapshot.",
+                    feature);
+        }
+    }
+
     public boolean mayCutSpaceFirst() {
         return ofPartials >= 7;
     }

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -110,7 +112,8 @@ public record Variable(
         /** Whether the values only number labels of text, be those known in full or not. */
         public boolean isText() {
             return !labels.isEmpty()
-                    || ((meaning.contains(BETWEEN_LABELS) || meaning.contains(CUT_SHORT))
+                    || meaning.contains(CUT_SHORT)
+                    || (meaning.contains(BETWEEN_LABELS)
                             && IntStream.range(0, values.size()).allMatch(level -> values.get(level) == level));
         }
 
@@ -126,6 +129,33 @@ public record Variable(
         /** Empty if it has none. */
         public String units() {
             return isText() ? "" : meaning;
+        }
+
+        /** Whether both are dates, in calendars that are known to differ. */
+        public boolean hasOtherCalendarThan(Dimension other) {
+            return !timeKind.isEmpty() && !other.timeKind.isEmpty() && !timeKind.equals(other.timeKind);
+        }
+
+        /** The CF attributes by which readers know what its numbers mean. Dates of an unknown calendar have none. */
+        public Map<String, Object> attributes() {
+            Map<String, Object> attributes = new TreeMap<>();
+            boolean areDates = LabelUnits.areOfDates(units());
+            if (!units().isEmpty() && !(areDates && timeKind.isEmpty())) {
+                attributes.put("units", units());
+            }
+            if (!timeKind.isEmpty()) {
+                attributes.put(areDates ? "calendar" : "dtype", areDates ? timeKind : "timedelta64[ns]");
+            }
+            return attributes;
+        }
+
+        public Dimension named(String other) {
+            return new Dimension(other, values, meaning, labels, timeKind);
+        }
+
+        /** Its name and numbers, without what they mean. */
+        public Dimension bare() {
+            return new Dimension(name, values);
         }
     }
 

@@ -1,9 +1,11 @@
 package org.trixel.model.result;
 
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 
 /** A dimension of a result, with its coordinate values. */
@@ -57,9 +59,17 @@ public sealed interface ResultAxis {
      *
      * @param names if the labels number a stage's regions, the name of each; otherwise none
      */
-    record Values(String name, double[] labels, List<String> names) implements ResultAxis {
-        public Values(String name, double[] labels) {
-            this(name, labels, List.of());
+    record Values(Variable.Dimension dimension, List<String> names) implements ResultAxis {
+        public Values(Variable.Dimension dimension) {
+            this(dimension, List.of());
+        }
+
+        public String name() {
+            return dimension.name();
+        }
+
+        public double[] labels() {
+            return Doubles.toArray(dimension.values());
         }
     }
 

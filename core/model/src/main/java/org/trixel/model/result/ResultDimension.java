@@ -1,6 +1,7 @@
 package org.trixel.model.result;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
+import org.trixel.model.dataset.Variable;
 
 /**
  * A dimension of a result file, with its coordinate values and CF attributes, in the form that all three writers use.
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
  * @param values of its coordinate variable; a double holds each exactly
  * @param labels the same for people, and for CSV
  * @param bounds where each group begins and ends, if the groups are intervals
+ * @param texts none, or what a file has in place of the values
  */
 public record ResultDimension(
         String name,
@@ -26,9 +29,21 @@ public record ResultDimension(
         IntToDoubleFunction values,
         IntFunction<String> labels,
         Map<String, Object> attributes,
-        Optional<Bounds> bounds) {
+        Optional<Bounds> bounds,
+        List<String> texts) {
     public static final String REGION = "region";
     public static final String REGION_NAME = "region_name";
+
+    private ResultDimension(
+            String name,
+            int length,
+            Type type,
+            IntToDoubleFunction values,
+            IntFunction<String> labels,
+            Map<String, Object> attributes,
+            Optional<Bounds> bounds) {
+        this(name, length, type, values, labels, attributes, bounds, List.of());
+    }
 
     /** The narrowest type that holds the values. */
     public enum Type {
@@ -48,7 +63,7 @@ public record ResultDimension(
     public static ResultDimension of(ResultAxis axis) {
         return switch (axis) {
             case ResultAxis.Time time -> time(time);
-            case ResultAxis.Values values -> values(values.name(), values.labels());
+            case ResultAxis.Values values -> values(values.dimension(), values.labels());
             case ResultAxis.Cycle cycle ->
                 whole(
                         cycle.name(),
@@ -118,19 +133,21 @@ public record ResultDimension(
                 .filter(_ -> ends.length > 0);
     }
 
-    private static ResultDimension values(String name, double[] labels) {
+    private static ResultDimension values(Variable.Dimension dimension, double[] labels) {
         // The least integers are NetCDF's default fill.
-        if (Arrays.stream(labels).allMatch(label -> label == (int) label && label > Integer.MIN_VALUE + 1)) {
-            return whole(name, labels.length, Type.INT, i -> labels[i], name);
-        }
+        boolean areWhole =
+                Arrays.stream(labels).allMatch(label -> label == (int) label && label > Integer.MIN_VALUE + 1);
+        Map<String, Object> attributes = new TreeMap<>(dimension.attributes());
+        attributes.put("long_name", dimension.name());
         return new ResultDimension(
-                name,
+                dimension.name(),
                 labels.length,
-                Type.DOUBLE,
+                areWhole ? Type.INT : Type.DOUBLE,
                 i -> labels[i],
-                i -> Double.toString(labels[i]),
-                Map.of("long_name", name),
-                Optional.empty());
+                i -> areWhole ? Integer.toString((int) labels[i]) : Double.toString(labels[i]),
+                attributes,
+                Optional.empty(),
+                dimension.texts());
     }
 
     /** @param limit gives, for a band's lower edge, the furthest that it can reach */

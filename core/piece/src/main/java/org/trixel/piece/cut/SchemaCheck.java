@@ -12,6 +12,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.LabelUnits;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
@@ -83,7 +84,7 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
         if (!wanted.units().equals(found.units())) {
             throw mismatch(verb, "the units '" + found.units() + "'", "'" + wanted.units() + "'");
         }
-        if (!allMatch(wanted.dimensions(), found.dimensions(), SchemaCheck::isSameDimension)) {
+        if (!allMatch(wanted.dimensions(), found.dimensions(), this::isSameDimension)) {
             throw mismatch(verb, describe(found.dimensions()), describe(wanted.dimensions()));
         }
         if (!wanted.certainScalars().equals(found.certainScalars())) {
@@ -130,13 +131,32 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
         };
     }
 
-    /** Units or labels that only one side states contradict nothing. */
-    private static boolean isSameDimension(Variable.Dimension wanted, Variable.Dimension found) {
+    private boolean isSameDimension(Variable.Dimension wanted, Variable.Dimension found) {
         return wanted.name().equals(found.name())
                 && allMatch(wanted.values(), found.values(), SchemaCheck::isSameValue)
-                && (wanted.meaning().equals(found.meaning())
-                        || wanted.meaning().isEmpty()
-                        || found.meaning().isEmpty());
+                && !wanted.hasOtherCalendarThan(found)
+                && isSameMeaning(wanted, found);
+    }
+
+    private boolean isSameMeaning(Variable.Dimension wanted, Variable.Dimension found) {
+        if (!wanted.texts().isEmpty() && !found.texts().isEmpty()) {
+            return wanted.texts().equals(found.texts());
+        }
+        if (!wanted.meaning().isEmpty() && !found.meaning().isEmpty()) {
+            return wanted.meaning().equals(found.meaning());
+        }
+        // The first releases, which stored no reading, did not always record what their files stated.
+        return !needsStating(wanted)
+                && (!needsStating(found) || !dataset.readerOptions().containsKey("reading"));
+    }
+
+    /** Members and leads are numbered 0, 1, 2 whatever they are. Other units that only one side states contradict nothing. */
+    private static boolean needsStating(Variable.Dimension dimension) {
+        return dimension.values().size() > 1
+                && (dimension.isText()
+                        || LabelUnits.of(dimension.units())
+                                .filter(LabelUnits::areOfTime)
+                                .isPresent());
     }
 
     /** One file may keep a level as float32, and the next as float64. */
@@ -203,7 +223,16 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
                 ? "no further dimension"
                 : dimensions.stream()
                         .map(dimension -> Ascii.truncate(dimension.name() + " = " + dimension.values(), 200, "...]")
-                                + (dimension.meaning().isEmpty() ? "" : " (" + dimension.meaning() + ")"))
+                                + " (" + meaningOf(dimension) + ")")
                         .collect(Collectors.joining(" and "));
+    }
+
+    private static String meaningOf(Variable.Dimension dimension) {
+        if (dimension.meaning().isEmpty()) {
+            return dimension.labels().isEmpty()
+                    ? "without units or labels"
+                    : Ascii.truncate(String.join(", ", dimension.labels()), 200, "...");
+        }
+        return dimension.meaning() + (LabelUnits.areOfDates(dimension.units()) ? ", " + dimension.timeKind() : "");
     }
 }

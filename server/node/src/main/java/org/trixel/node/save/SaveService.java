@@ -10,6 +10,7 @@ import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.SavedDataset;
+import org.trixel.catalog.view.CatalogView;
 import org.trixel.job.SavedJob;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -219,9 +220,26 @@ public record SaveService(
                         "The amounts in this result overlap, which the first save of dataset '%s' did not show, so jobs could add them up. Drop it and save the whole range, or choose another name.",
                         dataset.name());
             }
+            if (job.pairsByMeaning()) {
+                checkLevelsPairAlike(dataset, job);
+            }
             job.checkInStepWith(first.getOrigin());
         });
         return found;
+    }
+
+    private void checkLevelsPairAlike(Dataset dataset, SavedJob job) {
+        CatalogView view = catalog.view();
+        boolean isByNumber = job.stage().job().formats().isBeforeFormat9();
+        if (catalog.saves().liveSaves(dataset.id(), view.version()).stream()
+                .flatMap(listed -> catalog.saves().jobOf(dataset.id(), listed).stream())
+                .anyMatch(save -> (view.formatOf(save.getSnapshot()) < 9) != isByNumber)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_JOB,
+                    "Release 0.3 paired this job's levels by their numbers, and later ones pair them by their labels, so"
+                            + " dataset '%s' would mix the two. Drop it and save the whole range, or choose another name.",
+                    dataset.name());
+        }
     }
 
     private static Command.Create creationOf(JobPlan plan, SavedJob job) {

@@ -17,10 +17,23 @@ record VariableView(Variable variable, Map<String, Object> attributes) implement
         Map<String, Object> json = new LinkedHashMap<>();
         json.put("name", variable.name());
         json.put("units", variable.units());
-        json.put("dimensions", variable.dimensions());
+        json.put(
+                "dimensions",
+                variable.dimensions().stream().map(VariableView::membersOf).toList());
         json.put("scalars", variable.scalars());
         json.put("sampling", variable.sampling());
         attributes.forEach(json::putIfAbsent);
+        return json;
+    }
+
+    private static Map<String, Object> membersOf(Variable.Dimension dimension) {
+        Map<String, Object> json = new LinkedHashMap<>();
+        json.put("name", dimension.name());
+        json.put("values", dimension.values());
+        json.put("meaning", dimension.meaning());
+        if (!dimension.texts().isEmpty()) {
+            json.put("labels", dimension.texts());
+        }
         return json;
     }
 

@@ -55,10 +55,7 @@ final class FormerNames {
         return new Variable(
                 found.name(),
                 asStored(found.units(), words),
-                found.dimensions().stream()
-                        .map(each -> new Dimension(
-                                asStored(each.name(), words), each.values(), asStored(each.meaning(), words)))
-                        .toList(),
+                found.dimensions().stream().map(each -> asStored(each, words)).toList(),
                 found.scalars().stream()
                         .map(each -> new ScalarCoordinate(asStored(each.name(), words), asStored(each.value(), words)))
                         .map(each -> stored.scalars().stream()
@@ -67,6 +64,12 @@ final class FormerNames {
                                 .orElse(each))
                         .toList(),
                 found.sampling());
+    }
+
+    private static Dimension asStored(Dimension found, List<String> words) {
+        String meaning = asStored(found.meaning(), words);
+        return (meaning.equals(found.meaning()) ? found : new Dimension(found.name(), found.values(), meaning))
+                .named(asStored(found.name(), words));
     }
 
     /** A long list was cut short, and ends in a checksum. */

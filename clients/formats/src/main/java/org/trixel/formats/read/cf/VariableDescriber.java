@@ -57,7 +57,7 @@ record VariableDescriber(
             var own = new Variable(
                     variable.name(),
                     unitsOf(variable),
-                    dimensionsOf(variable),
+                    dimensionsOf(variable, new DimensionMeanings(directory, variables.size())),
                     identifying,
                     isRunning ? TimeSampling.RUNNING_TOTAL : samplingOf.apply(variable));
             described.add(inDataset(variable)
@@ -169,20 +169,20 @@ record VariableDescriber(
         return dataset.flatMap(schema -> schema.variable(variable.name()));
     }
 
-    private List<Variable.Dimension> dimensionsOf(FileArray variable) throws IOException {
+    private List<Variable.Dimension> dimensionsOf(FileArray variable, DimensionMeanings meanings) throws IOException {
         var dimensions = new ArrayList<Variable.Dimension>();
         for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
             Optional<FileArray> axis = directory.axisOf(variable, further).filter(FileArray::holdsNumbers);
             IntToDoubleFunction valueAt = axis.isPresent()
                     ? PlaneReader.readAll(axis.get(), ArrayPlane.oneColumn(List.of(further)), cache)::value
                     : index -> index;
-            dimensions.add(new Variable.Dimension(
-                    further.name(),
+            dimensions.add(meanings.describe(
+                    variable,
+                    further,
                     IntStream.range(0, further.length())
                             .mapToDouble(valueAt)
                             .boxed()
-                            .toList(),
-                    DimensionMeanings.of(variable, further, directory)));
+                            .toList()));
         }
         return List.copyOf(dimensions);
     }

@@ -13,6 +13,8 @@ import org.trixel.compute.match.search.EligibleTimes;
 import org.trixel.compute.match.search.IndexSorting;
 import org.trixel.compute.match.search.PartnerRuns;
 import org.trixel.compute.match.search.ScanCache;
+import org.trixel.compute.scan.CoordinateLayers;
+import org.trixel.job.expression.CellCoordinate;
 import org.trixel.job.join.Reduce;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
@@ -142,8 +144,13 @@ final class StepTotals {
     private double[][] values(PositionStack.Slice slice, int[] order) {
         List<Layer> stored = read.get(slice.patch(), this::readLayers).layers;
         double[][] values = new double[layers.length][];
+        int coordinates = layers.length - stored.size();
         for (int layer = 0; layer < layers.length; layer++) {
-            stored.get(layer).decode(slice.step(), decoded);
+            if (layer < coordinates) {
+                CoordinateLayers.decode(slice.patch(), layers[layer], slice.step(), decoded);
+            } else {
+                stored.get(layer - coordinates).decode(slice.step(), decoded);
+            }
             values[layer] = IndexSorting.arranged(decoded, order);
         }
         return values;
@@ -151,7 +158,10 @@ final class StepTotals {
 
     private ReadLayers readLayers(Patch patch) {
         return new ReadLayers(
-                Arrays.stream(layers).mapToObj(patch::layer).toList(),
+                Arrays.stream(layers)
+                        .filter(layer -> !CellCoordinate.isLayer(layer))
+                        .mapToObj(patch::layer)
+                        .toList(),
                 (long) Double.BYTES * layers.length * patch.cellCount() * patch.stepCount());
     }
 }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
 import java.util.List;
+import org.trixel.compute.scan.CoordinateLayers;
+import org.trixel.job.expression.CellCoordinate;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Patch;
@@ -90,7 +92,11 @@ public final class CellGroup {
         double[] values = new double[size()];
         double[] decoded = new double[Patch.MAX_CELLS];
         for (int i = 0; i < patches.size(); i++) {
-            patches.get(i).layer(layer).decode(0, decoded);
+            if (CellCoordinate.isLayer(layer)) {
+                CoordinateLayers.decode(patches.get(i), layer, 0, decoded);
+            } else {
+                patches.get(i).layer(layer).decode(0, decoded);
+            }
             System.arraycopy(decoded, 0, values, starts[i], starts[i + 1] - starts[i]);
         }
         return values;
