@@ -99,7 +99,8 @@ class FileReadersTest {
         assertThat(schemaOf("forecast.nc").variables().getFirst().dimensions())
                 .containsExactly(new Variable.Dimension("level", List.of((double) 0.995f, 0.5)));
         assertThat(schemaOf("h5netcdf.nc").variables().getFirst().dimensions())
-                .containsExactly(new Variable.Dimension("band", List.of(0.0, 1.0), "red, blue"));
+                .containsExactly(
+                        new Variable.Dimension("band", List.of(0.0, 1.0), "red, blue", List.of("red", "blue"), ""));
         assertThat(schemaOf("packings.grib2")
                         .withoutRootGroups()
                         .variable("temperature_isobaric")

@@ -98,12 +98,12 @@ public final class LoopLabels {
         if (earlier.stream().anyMatch(each -> each.dimension.equals(use.dimension) && each.others.equals(use.others))) {
             return;
         }
-        for (Use other : earlier) {
+        for (Use one : earlier) {
             YieldPoint.offer();
-            if (isByNumber && !LabelPairing.agree(other.dimension, use.dimension, loops.setOf(loop))) {
-                refuse(loop, other, use, place);
+            if (isByNumber && !LabelPairing.agree(one.dimension, use.dimension, loops.setOf(loop))) {
+                refuse(loop, one, use, place);
             }
-            checkOthers(loop, other, use, place);
+            checkOthers(loop, one, use, place);
         }
         earlier.add(use);
     }
