@@ -136,10 +136,10 @@ public record SavedJob(Stage stage, String fingerprint) {
                                 : "");
     }
 
-    /** Whether its result can be stored in a dataset. One that an earlier release saved may lack some marks of its values. */
+    /** Whether its result can be stored in a dataset. One that an earlier release saved may lack some marks of its values, or their units. */
     public boolean fits(Schema stored) {
         Schema own = stage.dataset().schema();
-        return withoutMarks(stored).equals(withoutMarks(own))
+        return withoutMarks(stored, stored).equals(withoutMarks(own, stored))
                 && Streams.zip(
                                 dimensionsOf(stored),
                                 dimensionsOf(own),
@@ -165,7 +165,7 @@ public record SavedJob(Stage stage, String fingerprint) {
     }
 
     /** Only whether a variable is a statistic moves a step, and only one that keeps its stamp. */
-    private Schema withoutMarks(Schema schema) {
+    private Schema withoutMarks(Schema schema, Schema stored) {
         return new Schema(
                 schema.geometry(),
                 schema.timing(),
@@ -173,7 +173,7 @@ public record SavedJob(Stage stage, String fingerprint) {
                 schema.variables().stream()
                         .map(each -> new Variable(
                                 each.name(),
-                                each.units(),
+                                stored.variable(each.name()).filter(known -> known.units().isEmpty()).isPresent() ? "" : each.units(),
                                 Lists.transform(each.dimensions(), Variable.Dimension::bare),
                                 each.scalars(),
                                 schema.timing() == Schema.Timing.BOUNDED
