@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from trixel import period_notes, times
 from trixel.errors import older_release
+from trixel.labels import Meaning
 from trixel.query.area import FIRST_LONGITUDE, MICRO, Arc, Area, Axes, Box
 from trixel.query.expression import Level, variable
 from trixel.query.frames import MAP, TWIN_SUFFIX, Cells, Reduction, SavedPeriods, Shape, Stored
@@ -129,7 +130,9 @@ class Description:
         return attributes_of(described.get(name, ())) | ({"units": units} if units else {})
 
     def _levels_of(self, name: str) -> list[Level]:
-        return [Level(dimension.name, tuple(dimension.values)) for dimension in self._variables[name].dimensions]
+        return [
+            Level(each.name, tuple(each.values), meaning=Meaning.of(each)) for each in self._variables[name].dimensions
+        ]
 
     def _date(self, millis: int) -> Any:
         is_standard = self.shape.calendar == times.STANDARD

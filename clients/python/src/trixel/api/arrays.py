@@ -23,8 +23,8 @@ from trixel.catalog import PinnedCoverage
 from trixel.errors import Error, NotFound, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.query import grouping, joining, logic, longitudes, selection
-from trixel.query.expression import HOLDS, NULL, Expression, Text, all_levels, call, number
-from trixel.query.frames import MAP, public_name
+from trixel.query.expression import HOLDS, NULL, OF_PARTNER, Call, Expression, Text, all_levels, call, number
+from trixel.query.frames import MAP, Cells, Stored, public_name
 from trixel.query.grouping import Dimensions
 from trixel.query.model import Query, aligned
 
@@ -57,18 +57,18 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     @property
     def lat(self) -> Array:
-        """The latitude of each cell's centre, in degrees."""
-        return self._field("lat", Text("lat"))
+        """The latitude of each cell's centre, in degrees. A matched partner has its own, as for `lon` and `time`."""
+        return self._coordinate("lat", lambda _: Text("lat"))
 
     @property
     def lon(self) -> Array:
         """The longitude of each cell's centre, as its file labelled it: from 0 to 360, say."""
-        return self._field("lon", longitudes.labels(self._query.on_cells()[0], self._coverage()))
+        return self._coordinate("lon", lambda cells: longitudes.labels(cells, self._coverage()))
 
     @property
     def time(self) -> Array:
         """Each cell's time, in days since 1970. It compares with dates, and has `dt.year` to `dt.minute`."""
-        return self._field("time", _TIME)
+        return self._coordinate("time", lambda _: _TIME)
 
     def sel(self, indexers: Mapping[str, Any] | None = None, /, **labels: Any) -> R:
         """Selects by label. Slices include both ends, and a partial date, such as "2015", is its whole period.
@@ -171,6 +171,21 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def _with(self, query: Query) -> R:
         return cast(R, type(self)(self._store, query))
 
+    def _coordinate(self, name: str, formula: Callable[[Cells], Expression]) -> Array:
+        cells, query = self._query.on_cells()
+        partner = joining.partner_of(query, name)
+        if not (partner and partner.join):
+            return self._field(name, formula(cells))
+        source = partner.join.source
+        if isinstance(source, Stored) and name in self._store._catalog.describe_again(source).query().entries:
+            raise bad_job(f"'{source.name}' has a variable '{name}', which hides a partner's own. Match that instead.")
+        own = joining.of_partner(partner, formula(Cells(source)))
+        return Array(self._store, replace(query, entries={_UNNAMED: own}))
+
+    def _is_time(self) -> bool:
+        first, *others = self._query.entries.values()
+        return not others and (first == _TIME or (isinstance(first, Call) and OF_PARTNER.get(first.function) == "time"))
+
     def _field(self, dimension: str, field: Expression) -> Array:
         selection.check_dimensions([dimension], [*self._query.dimensions(), *self._query.dropped()])
         return Array(self._store, replace(self._query.on_cells()[1], entries={_UNNAMED: field}))
@@ -200,7 +215,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
             return logic.flag(bool(value))
         if isinstance(value, numbers.Real) and not isinstance(value, np.timedelta64):
             return number(float(value))
-        if isinstance(value, times.DATE_TYPES) and list(self._query.entries.values()) == [_TIME]:
+        if isinstance(value, times.DATE_TYPES) and self._is_time():
             calendar = self._query.shape.calendar
             return Text(f'date("{times.iso(times.period_of(value, calendar)[0], calendar)}")')
         raise bad_job(f"An operand must be a number or lazy values, not a {type(value).__name__}. Ingest arrays first.")
@@ -278,8 +293,13 @@ class Array(Lazy["Array"]):
 
     @property
     def dt(self) -> TimeFields:
-        if self._query.entries[self.name] != _TIME:
+        if not self._is_time():
             raise AttributeError("Only times have dt, as in x.time.dt.month.")
+        partner = joining.partner_of(self._query, "time")
+        if partner and partner.join and "within" in dict(partner.join.options):
+            raise bad_job(
+                "A job has the parts only of the driving cell's date. Use the driver's, as in x.time.dt.month."
+            )
         return TimeFields(self)
 
     def rename(self, name: str) -> Array:

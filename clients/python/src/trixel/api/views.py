@@ -29,7 +29,10 @@ class Summary(NamedTuple):
 
 def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
     levels = as_in_xarray.levels_of(query, PinnedCoverage(catalog))
-    found: dict[str, Any] = {name: labels_of(level) for name, level in levels.items()}
+    found: dict[str, Any] = {
+        name: labels_of(level) if level.regions else level.meaning.coordinate(name, level.values)
+        for name, level in levels.items()
+    }
     if "trixel" in query.dimensions():
         return xr.Coordinates(found)
     cells, shape = query.on_cells()[0], query.shape

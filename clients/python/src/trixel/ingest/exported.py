@@ -12,6 +12,7 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
+from trixel.ingest import dimensions
 from trixel.ingest.description import text_of
 from trixel.ingest.doubts import pairs_of
 from trixel.ingest.positions import Positions, unfit
@@ -123,10 +124,15 @@ def _add_levels(
 
     for axis in (each for each in array.dims if each not in positions.dimensions):
         dimension = dimension_of(axis) or {"name": str(axis), "value": ""}
-        variable.dimensions.add(name=dimension["name"], values=array[axis].values, meaning=dimension["value"])
+        variable.dimensions.append(dimensions.described(array, str(axis), None))
+        added = variable.dimensions[-1]
+        added.name = dimension["name"]
+        if array[axis].dtype.kind in "iuf":
+            added.meaning = dimension["value"]
     for axis, picked in array.coords.items():
         if not picked.ndim and axis not in positions.names and (known := dimension_of(axis)):
-            value = f"{text_of(picked.values)} {'' if known['value'] == '1' else known['value']}"
+            units = "" if known["value"] == "1" or dimensions.is_text(picked) else known["value"]
+            value = f"{text_of(picked.values)} {units}"
             variable.scalars.add(name=known["name"], value=value[:_MAX_LETTERS].strip())
 
 

@@ -8,6 +8,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from trixel.ingest import dimensions
 from trixel.ingest.description import text_of
 from trixel.ingest.positions import Positions, unfit
 from trixel.v1.model_pb2 import DatasetProto
@@ -103,10 +104,7 @@ def _variable(
     array = positions.data[name]
     variable = DatasetProto.Variable(name=name, units=str(array.attrs.get("units", "")).strip())
     for dimension in (each for each in array.dims if each not in positions.dimensions):
-        axis = array[dimension]
-        if axis.dtype.kind not in "iuf":
-            raise unfit(f"the coordinate '{dimension}' does not hold numbers. Give it some, or select one value")
-        variable.dimensions.add(name=str(dimension), values=axis.values.tolist(), meaning=axis.attrs.get("units"))
+        variable.dimensions.append(dimensions.described(array, str(dimension), stored))
     methods = methods_in_time(positions, array)
     is_swath = positions.schema.HasField("swath")
     variable.time_method = "" if is_swath else " then ".join(dict.fromkeys(methods))

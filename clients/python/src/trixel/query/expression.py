@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import math
+import re
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import TYPE_CHECKING
 
 from trixel.errors import Refused, bad_job
+from trixel.labels import Meaning
 
 if TYPE_CHECKING:
     from trixel.query.frames import Join
@@ -17,6 +19,7 @@ if TYPE_CHECKING:
 # Trees are walked by recursion, and a shared branch once for each use.
 _MAX_DEPTH = 200
 _MAX_STEPS = 10_000
+_BARE = Meaning()
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,24 @@ class Level(Expression):
     dimension: str
     values: tuple[float, ...] | range
     regions: Regions | None = None
+    meaning: Meaning = _BARE
+
+    def values_in(self, other: Level) -> list[float] | None:
+        """For each of its values, the other's that means the same. None unless the other has them all."""
+        if self.meaning == other.meaning:
+            return list(self.values) if {*self.values} <= {*other.values} else None
+        found = dict(zip(other.meaning.keys(other.values, self.meaning), other.values, strict=True))
+        keys = self.meaning.keys(self.values, other.meaning)
+        return [found[key] for key in keys] if len(found) == len(other.values) and {*keys} <= found.keys() else None
+
+    def single(self, value: float) -> Expression:
+        """The pick of one value. Bare, the nodes could take it for a label that looks like a number."""
+        is_like_a_label = any(re.fullmatch(r"[-+.\deE]+", text) for _, text in self.meaning.texts)
+        return Text(f"({value:.0f} + 0)") if is_like_a_label else Number(float(value))
+
+    def is_like(self, other: Level) -> bool:
+        """Whether they have the same labels, in any order and in any units."""
+        return self.regions == other.regions and None not in (self.values_in(other), other.values_in(self))
 
 
 @dataclass(frozen=True)
@@ -98,6 +119,8 @@ class Aggregate(Branch):
 NULL = Text("null")
 # Two functions that a job lacks. Each is its argument, or 0 where that is missing: of a test, and of a count or sum.
 HOLDS, OR_ZERO = "holds", "or_zero"
+# These take a partner's variable, and give that partner's own coordinate.
+OF_PARTNER = {"partner's lat": "lat", "partner's lon": "lon", "partner's time": "time"}
 
 
 def number(value: float) -> Expression:
@@ -138,15 +161,29 @@ def substitute(expression: Expression, dimension: str, pick: Expression) -> Expr
     return rewrite(expression, lambda node: pick if isinstance(node, Level) and node.dimension == dimension else node)
 
 
+def narrow(expression: Expression, wanted: Level, *, is_single: bool) -> Expression:
+    """Picks some labels of a dimension, for which each variable may have numbers of its own."""
+
+    def picked(node: Expression) -> Expression:
+        if not isinstance(node, Level) or node.dimension != wanted.dimension:
+            return node
+        values = wanted.values if node.meaning == wanted.meaning else wanted.values_in(node)
+        assert values is not None
+        return node.single(values[0]) if is_single else replace(node, values=tuple(values))
+
+    return rewrite(expression, picked)
+
+
 def all_levels(*expressions: Expression) -> dict[str, Level]:
     found: dict[str, Level] = {}
     for node in walk(*expressions):
         if isinstance(node, Level):
             first = found.setdefault(node.dimension, node)
-            if first is not node and (set(first.values) != set(node.values) or first.regions != node.regions):
+            if first is not node and not first.is_like(node):
                 raise bad_job(
                     f"The operands differ along '{node.dimension}', and nothing aligns implicitly."
                     " Select the same values in each."
+                    + (f" One's are {first.meaning}, and another's {node.meaning}." * (first.meaning != node.meaning))
                 )
     return found
 

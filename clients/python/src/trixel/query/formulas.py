@@ -12,6 +12,7 @@ from trixel.query import logic
 from trixel.query.expression import (
     HOLDS,
     NULL,
+    OF_PARTNER,
     OR_ZERO,
     Aggregate,
     Call,
@@ -119,11 +120,12 @@ class Formulas:
         self._variable_name = variable_name
         self._aliases = {source_name(driver): _Alias(None)}
         self._loops: dict[str, str] = {}
+        self._levels: dict[str, Level] = {}
         self.for_each: dict[str, Any] = {}
         for level in levels:
             wanted = re.sub(r"\W|^(?=\d)", "_", level.dimension, flags=re.ASCII)
             name = self._loops[level.dimension] = unused(wanted, _RESERVED | self.for_each.keys())
-            self.for_each[name] = members(level.values)
+            self._levels[level.dimension], self.for_each[name] = level, members(level.values)
 
     def write(self, node: Expression, least_precedence: int = 0) -> str:
         text, precedence = self._written(node)
@@ -167,6 +169,11 @@ class Formulas:
                 return self._loops[dimension], _ATOM
             case Variable():
                 return self._variable(node), _ATOM
+            case Call(function=function, arguments=[Variable() as partner]) if function in OF_PARTNER:
+                return f"{self._alias(partner)}.{OF_PARTNER[function]}", _ATOM
+            case Call(function=function, arguments=[Call(arguments=[test, *values])]) if function in OF_PARTNER:
+                # The compiler has masked the partner.
+                return self._written(call("if", test, call(function, values[0]), NULL))
             case Call(function=function) if function in (HOLDS, OR_ZERO):
                 return self._written(logic.spelled_out(node))
             case Call(function=sign, arguments=[operand]) if sign in _PREFIXES:
@@ -180,9 +187,17 @@ class Formulas:
                 return f"{node.function}({', '.join(map(self.write, arguments))})", _ATOM
         raise AssertionError(node)
 
-    def _variable(self, variable: Variable) -> str:
+    def _state_meaning(self, level: Level) -> None:
+        """A loop over bare numbers would not find a variable's levels that are numbered otherwise."""
+        loop = self._levels[level.dimension]
+        if level.meaning != loop.meaning and (stated := loop.meaning.stated([plain(each) for each in loop.values])):
+            self.for_each[self._loops[level.dimension]] = stated
+
+    def _alias(self, variable: Variable) -> str:
         source = variable.join.source if variable.join else self._driver
         picks = dict(zip(variable.dimensions, variable.arguments, strict=True))
+        for level in all_levels(variable).values():
+            self._state_meaning(level)
         fitting = (
             name
             for name, alias in self._aliases.items()
@@ -190,6 +205,10 @@ class Formulas:
         )
         alias = next(fitting, None) or unused(self._source_name(source), self._aliases)
         self._aliases.setdefault(alias, _Alias(variable.join)).picks.update(picks)
+        return alias
+
+    def _variable(self, variable: Variable) -> str:
+        source, alias = variable.join.source if variable.join else self._driver, self._alias(variable)
         name = self._variable_name(source, variable.content)
         if '"' in name and "'" in name:
             raise bad_job(f"A job cannot name the variable {name}, which has both kinds of quotation mark.")

@@ -1,13 +1,41 @@
 """Puts the values of one query on the cells of another."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 
 from trixel.errors import bad_job
-from trixel.query.expression import Variable
+from trixel.query.expression import Call, Expression, Level, Text, Variable, call, rewrite
 from trixel.query.frames import Cells, Join, Stage
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
+
+
+def partner_of(query: Query, dimension: str) -> Variable | None:
+    """A variable of the one match that all its values come from, if that partner has the dimension."""
+    variables = [each for entry in query.entries.values() for each in _sources(entry)]
+    if not variables or any(each.join != variables[0].join for each in variables) or not variables[0].join:
+        return None
+    shape = variables[0].join.source.shape
+    return variables[0] if (shape.has_time if dimension == "time" else dimension in shape.space) else None
+
+
+def _sources(node: Expression) -> Iterator[Variable]:
+    """The variables that give a formula's values, and do not only mask them."""
+    if isinstance(node, Variable):
+        yield node
+    else:
+        for child in node.children[isinstance(node, Call) and node.function == "if" :]:
+            yield from _sources(child)
+
+
+def of_partner(partner: Variable, formula: Expression) -> Expression:
+    """A formula of the driving cell's `lat`, `lon` or `time`, for the partner's own."""
+    assert partner.join
+    if "reduce" in dict(partner.join.options):
+        raise bad_job("This match finds many partners, so it has no one lat, lon or time. Use the driver's: x.lat.")
+    picks = tuple(each.single(each.values[0]) if isinstance(each, Level) else each for each in partner.arguments)
+    flat = replace(partner, arguments=picks)
+    return rewrite(formula, lambda node: call(f"partner's {node.text}", flat) if isinstance(node, Text) else node)
 
 
 def matched(partner: Query, driver: Query, options: Mapping[str, str | float]) -> Query:

@@ -13,7 +13,7 @@ from trixel import times
 from trixel.errors import bad_job
 from trixel.query import limits, longitudes
 from trixel.query.area import MICRO, wrapped
-from trixel.query.expression import Expression, Level, Number, substitute
+from trixel.query.expression import Level, narrow
 from trixel.query.frames import Cells, Shape, Stored, public_name
 from trixel.query.limits import Coverage, shared_times
 from trixel.query.model import Query
@@ -92,7 +92,7 @@ def _select_times(cells: Cells, first: Any, last: Any) -> Cells:
 
 
 def _number(name: str, label: Any) -> float:
-    if not isinstance(label, numbers.Real) or not math.isfinite(label):
+    if not isinstance(label, numbers.Real) or isinstance(label, np.timedelta64) or not math.isfinite(label):
         raise bad_job(f"{label!r} is no label of '{name}'. Give a number.")
     return float(label)
 
@@ -108,28 +108,31 @@ def _microdegrees(name: str, label: Any, shape: Shape) -> int:
 
 
 def _select_levels(query: Query, level: Level, label: Any) -> Query:
-    pick: Expression
     if isinstance(label, slice):
-        pick = _narrowed(level, _values_between(level, *_limits(level.dimension, label)))
-    elif _is_list(label):
-        pick = _narrowed(level, [_value_of(level, _unwrapped(each)) for each in label])
+        values = _values_between(level, *_limits(level.dimension, label))
     else:
-        pick = Number(_value_of(level, _unwrapped(label)))
-    return query.map(lambda entry: substitute(entry, level.dimension, pick))
+        values = [_value_of(level, _unwrapped(each)) for each in (label if _is_list(label) else [label])]
+    wanted, is_single = _narrowed(level, values), not (isinstance(label, slice) or _is_list(label))
+    return query.map(lambda entry: narrow(entry, wanted, is_single=is_single))
 
 
 def _values_between(level: Level, first: Any, last: Any) -> list[float]:
     """As in xarray, a slice runs in the order of the labels."""
-    labels, name = labels_of(level), public_name(level.dimension)
-    ends = (end if end is None or level.regions else _as_stored(_number(name, end), labels) for end in (first, last))
+    labels, name = _labels_like(level, last if first is None else first), public_name(level.dimension)
+    ends = [
+        end
+        if end is None or level.regions or level.meaning.is_own_label(end)
+        else _as_stored(_number(name, level.meaning.number_of(end)), labels)
+        for end in (first, last)
+    ]
     try:
         values = level.values[pd.Index(labels).slice_indexer(*ends)]
-    except (KeyError, TypeError):
+    except (KeyError, TypeError, ValueError):
         values = ()
     if not values:
         raise bad_job(
             f"'{name}' has no values from {first!r} to {last!r}. Give a list, or a slice in the order of its"
-            f" labels: {_listed(labels)}."
+            f" labels: {_listed(labels_of(level))}."
         )
     return list(values)
 
@@ -141,10 +144,18 @@ def _narrowed(level: Level, values: list[float]) -> Level:
 
 
 def _value_of(level: Level, label: Any) -> float:
-    labels = labels_of(level)
-    if labels.count(label := _as_stored(label, labels)) != 1:
-        raise bad_job(f"'{public_name(level.dimension)}' has no single value {label!r}. It has: {_listed(labels)}.")
-    return float(level.values[labels.index(label)])
+    labels, wanted = _labels_like(level, label), level.meaning.number_of(label)
+    if isinstance(label, str) and level.meaning.is_of_dates:
+        wanted = next((each for each in labels if str(each) in (label, f"{label} 00:00:00")), label)
+    if isinstance(wanted, np.timedelta64) or labels.count(wanted := _as_stored(wanted, labels)) != 1:
+        name, listed = public_name(level.dimension), _listed(labels_of(level))
+        raise bad_job(f"'{name}' has no single value {label!r}. It has: {listed}.")
+    return float(level.values[labels.index(wanted)])
+
+
+def _labels_like(level: Level, label: Any) -> list[Any]:
+    """Those among which to seek a label. A bare number is one of the dataset's own, whatever those stand for."""
+    return labels_of(level) if level.regions or level.meaning.is_own_label(label) else list(level.values)
 
 
 def _as_stored(label: Any, labels: list[Any]) -> Any:
@@ -159,6 +170,6 @@ def _listed(labels: list[Any]) -> str:
 
 def labels_of(level: Level) -> list[Any]:
     if level.regions is None:
-        return list(level.values)
+        return list(level.meaning.coordinate(level.dimension, level.values).to_index())
     names = level.regions.labels()
     return [names[int(value)] for value in level.values]

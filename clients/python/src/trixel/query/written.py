@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from typing import Any, Protocol
 import numpy as np
 
 from trixel.errors import bad_job
+from trixel.labels import Meaning
 from trixel.query import regions
 from trixel.query.area import MICRO, POLE, TURN, Arc, Box
 from trixel.query.expression import Level
@@ -174,7 +176,12 @@ class _Result:
         self.shape = shape._replace(space=(group["keep"],)) if "keep" in group else shape
         levels = [Level(time, CYCLES[time].values)] if time in CYCLES else []
         levels += [
-            Level(name, self._labels(name, classes), self._kept_regions(classes) if name == "region" else None)
+            Level(
+                name,
+                self._labels(name, classes),
+                self._kept_regions(classes) if name == "region" else None,
+                self._meaning(name, classes),
+            )
             for name, classes in group.get("by", {}).items()
         ]
         if "regions" in group:
@@ -201,15 +208,49 @@ class _Result:
             return self._members(self._job["for_each"][name])
         return self._members(classes["bins"][:-1] if "bins" in classes else classes["values"])
 
+    def _meaning(self, name: str, classes: Any) -> Meaning:
+        """That of its set; or else of its loop variable's set, or of the levels which that variable picks."""
+        job, loop = self._job, name if classes == "each" else "values" in classes and str(classes["of"])
+        sets = [] if classes == "each" or not loop else [classes["values"]]
+        if loop in job.get("for_each", {}):
+            sets.append(job["for_each"][loop])
+            joined = {alias: join.get("dataset", alias) for alias, join in job.get("join", {}).items()}
+            for alias, dataset in ({job["from"]: job["from"]} | joined).items():
+                picks = job.get("select", {}).get(alias, {})
+                sets += [f"{alias}.{each}" for each in self._describe(dataset).levels if picks.get(each, each) == loop]
+        return next((found for each in sets if (found := self._meaning_of(each)) != Meaning()), Meaning())
+
+    def _meaning_of(self, members: Any) -> Meaning:
+        if isinstance(members, str):
+            return Meaning() if ".." in members else self._level(members).meaning
+        if labels := _texts_in(members):
+            return Meaning(texts=tuple(zip(self._members(members), labels, strict=True)))
+        return Meaning(str(members.get("units", "")) if isinstance(members, dict) else "")
+
     def _members(self, members: Any) -> tuple[float, ...] | range:
+        if isinstance(members, dict) and "values" in members:
+            members = members["values"]
+        elif labels := _texts_in(members):
+            return range(len(labels))
         if not isinstance(members, str):
             return tuple(map(float, members))
         if ".." in members:
             first, last = members.split("..")
             return range(int(first), int(last) + 1)
-        alias, dimension = members.split(".", 1)
+        return self._level(members).values
+
+    def _level(self, named: str) -> Level:
+        alias, dimension = named.split(".", 1)
         dataset = self._job.get("join", {}).get(alias, {}).get("dataset", alias)
-        return self._describe(dataset).levels[dimension].values
+        return self._describe(dataset).levels[dimension]
+
+
+def _texts_in(members: Any) -> list[str]:
+    """The labels that a set lists, if it has any of text."""
+    if isinstance(members, dict):
+        return [str(each) for each in members.get("labels", ())]
+    texts = [] if isinstance(members, str) else [str(each) for each in members]
+    return [] if all(re.fullmatch(r"[+-]?[\d.]+([eE][+-]?\d+)?", each) for each in texts) else texts
 
 
 def _plain(value: Any) -> Any:

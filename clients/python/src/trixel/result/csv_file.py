@@ -38,7 +38,9 @@ def copy_as_csv(table: NetcdfTable, path: Path) -> None:
 def _labels(header: Header) -> dict[str, NDArray[Any]]:
     """For each coordinate, the field of every group, with its comma. Each label is written out only once."""
     given = {name: each for name, each in header.coordinates.items() if each.dims and {*each.dims} <= {*header.sizes}}
-    decoded = xr.decode_cf(xr.Dataset(coords=given), decode_times=xr.coders.CFDatetimeCoder(use_cftime=True))
+    decoded = xr.decode_cf(
+        xr.Dataset(coords=given), decode_times=xr.coders.CFDatetimeCoder(use_cftime=True), decode_timedelta=False
+    )
     labels = {}
     for name in given:
         fields = np.array([_field(label) + "," for label in decoded[name].values.ravel().tolist()], object)

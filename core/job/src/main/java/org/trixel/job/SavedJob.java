@@ -173,7 +173,11 @@ public record SavedJob(Stage stage, String fingerprint) {
                 schema.variables().stream()
                         .map(each -> new Variable(
                                 each.name(),
-                                stored.variable(each.name()).filter(known -> known.units().isEmpty()).isPresent() ? "" : each.units(),
+                                stored.variable(each.name())
+                                                .filter(known -> known.units().isEmpty())
+                                                .isPresent()
+                                        ? ""
+                                        : each.units(),
                                 Lists.transform(each.dimensions(), Variable.Dimension::bare),
                                 each.scalars(),
                                 schema.timing() == Schema.Timing.BOUNDED

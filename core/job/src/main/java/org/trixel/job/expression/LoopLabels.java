@@ -69,8 +69,14 @@ public final class LoopLabels {
             return groups;
         }
         Optional<Dimension> own = groups.labels().filter(LabelPairing::hasMeaning);
-        if (own.isEmpty()) {
-            return new NumberSet.Listed(labelsIn(known.getFirst(), groups));
+        // A set that states its units does not say that xarray takes them for timedeltas, but a dataset may.
+        Dimension fullest = known.stream()
+                .filter(each -> each.meaning().equals(known.getFirst().meaning())
+                        && !each.timeKind().isEmpty())
+                .findFirst()
+                .orElse(known.getFirst());
+        if (own.isEmpty() || own.get().equals(known.getFirst())) {
+            return new NumberSet.Listed(labelsIn(fullest, groups));
         }
         if (!picksByNumberAlone && !LabelPairing.agree(known.getFirst(), own.get(), groups)) {
             throw place.refusal(
