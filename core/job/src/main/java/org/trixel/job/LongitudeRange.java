@@ -5,6 +5,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.trixel.job.expression.CellCoordinate;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.Expression.Binary;
 import org.trixel.job.expression.Expression.Unary;
@@ -107,7 +108,8 @@ public final class LongitudeRange {
     }
 
     private static boolean isLongitude(Expression formula) {
-        return formula instanceof Expression.Longitude;
+        return formula instanceof Expression.Longitude
+                || (formula instanceof Expression.OfCell own && own.coordinate() == CellCoordinate.LONGITUDE);
     }
 
     private static boolean isConstant(Expression formula) {

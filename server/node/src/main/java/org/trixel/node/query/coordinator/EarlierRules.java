@@ -36,6 +36,9 @@ final class EarlierRules {
                 && regions.index().hasDoubtfulTurn()) {
             found.add("a region's edge from longitude 180 to -180 is drawn right across the map");
         }
+        if (job.formulas().pairsByMeaning()) {
+            found.add("levels pair by their numbers, though their labels or units differ");
+        }
         if (!job.formats().isBeforeFormat8()) {
             return found.build();
         }
