@@ -25,7 +25,7 @@ from .series import (
 )
 from .stored import Stored
 from .times import TimeFinder
-from .values import decode
+from .values import decode, with_doubtful_marks
 
 
 @dataclass
@@ -42,9 +42,10 @@ class Hints:
     leap_seconds: str | None = None
     packing: str | None = None
     ignore_levels: bool = False
-    totals: str = ""  # this and the next two are a choice, or a list of `variable=choice`
+    totals: str = ""  # this and the next three are a choice, or a list of `variable=choice`
     valid_range: str = ""
     zarr_fill: str = ""
+    marks: str = ""
     round_times: str = "none"
     positions: str | None = None  # the sample file settles this and the next, if the user does not
     repeated: list[tuple[int, int]] | str | None = None
@@ -184,6 +185,8 @@ class _Layout:
             others = [marks[marks != variable.zarr_fill] for marks in variable.missing]
             own = [np.array([variable.zarr_fill])] if fill == "missing" else []
             variable = replace(variable, missing=(*others, *own))
+        if self._choice(self.hints.marks, variable) == "missing":
+            variable = with_doubtful_marks(variable)
         return variable
 
     @staticmethod

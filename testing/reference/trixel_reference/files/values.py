@@ -1,5 +1,7 @@
 """From stored numbers to float64 values, with NaN for missing."""
 
+from dataclasses import replace
+
 import netCDF4
 import numpy as np
 
@@ -24,17 +26,36 @@ def decode(variable):
         return np.where(missing | ~np.isfinite(values), np.nan, values)
 
 
+def with_doubtful_marks(variable: Stored) -> Stored:
+    """Its flags mean missing, and on packed integers a `missing_value` that is a float means an unpacked value."""
+    attributes, missing = variable.attributes, variable.missing
+    own = numbers(attributes.get("missing_value", []))
+    if variable.dtype.kind != "f" and own.dtype.kind == "f" and {"scale_factor", "add_offset"} & set(attributes):
+        packed = (own - _number(attributes.get("add_offset", 0))) / _number(attributes.get("scale_factor", 1))
+        missing = (*(marks[~np.isin(marks, own)] for marks in missing), np.rint(packed))
+    return replace(variable, missing=(*missing, numbers(attributes.get("flag_values", []))))
+
+
 def _marked_missing(stored, variable):
     missing = np.zeros(stored.shape, bool)
     for marks in variable.missing:
         count = 256**stored.itemsize
         fitting = marks if stored.dtype.kind == "f" else marks[(marks >= -count // 2) & (marks < count)]
-        missing |= np.isin(stored, fitting.astype(stored.dtype))
-    if stored.dtype.kind == "f" and "_FillValue" not in variable.attributes:
-        missing |= stored == stored.dtype.type(DEFAULT_FLOAT_FILL)
+        missing |= _equals_in_either_precision(stored, fitting)
+    if stored.dtype.kind == "f" and np.isnan(numbers(variable.attributes.get("_FillValue", []))).all():
+        missing |= _equals_in_either_precision(stored, DEFAULT_FLOAT_FILL)
     elif variable.is_netcdf and stored.itemsize > 1 and "_FillValue" not in variable.attributes:
         missing |= np.isin(stored, _default_fill(variable, stored.dtype))
     return missing
+
+
+def _equals_in_either_precision(stored: np.ndarray, marks: np.ndarray | float) -> np.ndarray:
+    """A float64 also equals a mark that was rounded to float32, and the shortest decimal of a mark that is one."""
+    wanted = list(np.ravel(marks).astype(stored.dtype))
+    for mark in wanted.copy() if stored.dtype == np.float64 else ():
+        if np.finfo(np.float32).tiny <= abs(single := np.float32(mark)) < np.inf:
+            wanted.append(np.float64(str(single)) if single == mark else np.float64(single))
+    return np.isin(stored, np.array(wanted, stored.dtype))
 
 
 def _default_fill(variable: Stored, dtype: np.dtype) -> np.ndarray:
@@ -56,7 +77,7 @@ def _out_of_range(stored, values, attributes):
         if unpacked_end is not None:
             outside |= beyond(values, np.float64(unpacked_end) + (spare if beyond is np.greater else -spare))
         elif end is not None and stored.dtype.kind == "f":
-            outside |= beyond(stored, end.astype(stored.dtype))
+            outside |= beyond(stored, end.astype(stored.dtype)) & ~_equals_in_either_precision(stored, end)
         elif end is not None and np.iinfo(stored.dtype).min <= end <= np.iinfo(stored.dtype).max:
             outside |= beyond(stored, end)
     return outside

@@ -12,7 +12,7 @@ import xarray as xr
 from trixel import command
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
-from trixel.ingest import as_file, conventions, in_memory, variables
+from trixel.ingest import as_file, conventions, in_memory, marks, variables
 from trixel.ingest.positions import unfit, with_bare_positions_as_coordinates
 
 Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
@@ -87,6 +87,11 @@ def _store_as_file(
         for array in (decoded[each] for each in names if each in decoded):
             if array.attrs.keys() & {"valid_range", "valid_min", "valid_max"}:
                 variables.check_range(array, array.values)
+            if marks.may_be_in_doubt(array):
+                marks.check_doubts(array, array.values)
+            if not is_new and in_memory.is_former(known, options):
+                if array.isin([each for each in marks.left_in(array) if marks.was_passed_over(array, each)]).any():
+                    raise marks.former_reading(array)
         return _store_files(catalog, name, [str(path)], is_new, options)
 
 

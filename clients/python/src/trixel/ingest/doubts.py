@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.conventions import encode_cf_variable
 
 from trixel.ingest import packings, variables
 from trixel.ingest.description import text_of
@@ -213,10 +214,12 @@ class Doubts:
         is_named = _is_named_as_accumulation(array)
         if not totals and method != "sum" and (is_known or (is_named and not method) or self._grows(array)):
             yield f"'{array.name}' may hold running totals, and totals= does not say"
-        if method and totals != "running" and "stamps" not in self._reading and variables.lie_on_edges(self._positions):
+        if method and totals != "running" and "stamps" not in self._reading:
             time = self._data[self._positions.time]
             begins_late = time.size > 1 and (time.dt.day == 1).all() and time.dt.month[:2].values.tolist() == [2, 3]
-            if begins_late or self._products.have("stamps-ends") or says(_title(time), "end|ending"):
+            has_sign = begins_late or self._products.have("stamps-ends") or says(_title(time), "end|ending")
+            has_bounds = any(_are_bounds_that_end_at(each, time.variable) for each in self._data.variables.values())
+            if has_bounds or (has_sign and variables.lie_on_edges(self._positions)):
                 yield f"'{array.name}' may be stamped at its end, and stamps= does not say"
 
     def _grows(self, array: xr.DataArray) -> bool:
@@ -259,6 +262,19 @@ def _numbers_in(value: Any) -> list[float]:
         return [float(each) for each in text_of(value).split()]
     except ValueError:
         return []
+
+
+def _are_bounds_that_end_at(array: xr.Variable, time: xr.Variable) -> bool:
+    """Nothing links them, so xarray may have left them as numbers in the time's units."""
+    vertices = [each for each in array.dims if each not in time.dims]
+    if len(vertices) != 1 or array.sizes[vertices[0]] != 2 or array.ndim != time.ndim + 1:
+        return False
+    if array.dtype.kind in "iuf" and "units" in time.encoding:
+        time = encode_cf_variable(time.to_base_variable())
+    elif array.dtype.kind != time.dtype.kind or type(array.values.flat[0]) is not type(time.values.flat[0]):
+        return False
+    ends = np.sort(array.transpose(*time.dims, ...).values)
+    return bool(((ends[..., 0] < time.values) & (ends[..., 1] == time.values)).any())
 
 
 def _title(array: xr.DataArray) -> str:

@@ -8,7 +8,7 @@ import numpy as np
 import xarray as xr
 from xarray.conventions import decode_cf_variable, encode_cf_variable
 
-from trixel.ingest import variables
+from trixel.ingest import marks, variables
 from trixel.ingest.description import text_of
 
 _NEUTRAL = {"scale_factor": 1.0, "add_offset": 0.0}
@@ -27,6 +27,7 @@ def keep_values(variable: xr.Variable, *, roughly: bool) -> None:
     variable.encoding = {key: value for key, value in variable.encoding.items() if key not in _ROUNDINGS}
     if variable.dtype.kind in "iuf":
         _apply_missing_value(variable)
+        _apply_marks_that_would_be_lost(variable)
     if variable.encoding.get("_FillValue") is not None:
         # xarray writes only one of the two marks.
         variable.encoding.pop("missing_value", None)
@@ -78,6 +79,14 @@ def _apply_missing_value(variable: xr.Variable) -> None:
         ).data
 
 
+def _apply_marks_that_would_be_lost(variable: xr.Variable) -> None:
+    """The file keeps a lone mark of floats that are not packed, and the reader then finds it in either precision."""
+    is_kept = variable.encoding.keys().isdisjoint({"missing_value", *_NEUTRAL})
+    if not (is_kept or isinstance(variable, xr.IndexVariable)) and (left := marks.left_in(variable)).size:
+        array = xr.DataArray(variable)
+        variable.data = array.where(~array.isin(left)).data
+
+
 def has_unapplied_mark(array: xr.Variable | xr.DataArray) -> bool:
     """xarray takes every `missing_value` for applied, though it matches neither text nor the unsigned."""
     mark = array.encoding.get("missing_value", 0)
@@ -86,9 +95,9 @@ def has_unapplied_mark(array: xr.Variable | xr.DataArray) -> bool:
 
 def _apply_marks(variable: xr.Variable) -> None:
     """Masks the cells that the reader would, by marks for packed numbers that xarray passes over."""
-    marks = {key: _numbers_in(value) for key, value in variable.attrs.items() if _MARK.fullmatch(_letters_of(key))}
+    stated = {key: _numbers_in(value) for key, value in variable.attrs.items() if _MARK.fullmatch(_letters_of(key))}
     # That no rain was detected is a measurement.
-    hidden = [v for key in marks for v in _unpacked(marks[key], variable) if v or _letters_of(key) != "undetect"]
+    hidden = [v for key in stated for v in _unpacked(stated[key], variable) if v or _letters_of(key) != "undetect"]
     dtype = np.dtype(variable.encoding.get("dtype", variable.dtype))
     if dtype.itemsize > 1 and not {"_FillValue", *_RANGES} & {*variable.encoding, *variable.attrs}:
         hidden += [*_unpacked(netCDF4.default_fillvals[dtype.str[1:]], variable)]
@@ -96,7 +105,7 @@ def _apply_marks(variable: xr.Variable) -> None:
         array = xr.DataArray(variable)
         variable.data = (array := array.where(~array.isin(hidden))).data
         # The attributes stay, as part of the description, unless they would now mark sound values.
-        variable.attrs = {k: v for k, v in variable.attrs.items() if k not in marks or not array.isin(marks[k]).any()}
+        variable.attrs = {k: v for k, v in variable.attrs.items() if k not in stated or not array.isin(stated[k]).any()}
 
 
 def _in_terms_of_values(variable: xr.Variable, packing: dict[str, Any]) -> dict[Any, Any]:

@@ -15,7 +15,7 @@ from trixel import times
 from trixel.boxes import boxes
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
-from trixel.ingest import as_file, conventions, series, variables
+from trixel.ingest import as_file, conventions, marks, series, variables
 from trixel.ingest.description import facts_of
 from trixel.ingest.doubts import Doubts, pairs_of
 from trixel.ingest.exported import Export
@@ -34,11 +34,10 @@ _COORDINATES = ("latitude", "longitude", "time")
 _LENGTH = r"\d{1,9}[smhd]"
 _RESTART = re.compile(rf"never|falls|(?!0)({_LENGTH}|([1-9]\d? ?)?(month|year)s?)(\+{_LENGTH})?")
 _SLAB_BYTES = 2 << 20
-# NetCDF's, which xarray leaves in the cells that were never written.
-_DEFAULT_FILL = np.float32(9.969209968386869e36)
 _ALL = slice(None)
-# The command keeps files that release 0.2 misread out of datasets that lack these rules.
-_FOUND = "rules=2"
+# What an earlier release misread is kept out of the datasets that lack these rules.
+_RULES = 3
+_FOUND = f"rules={_RULES}"
 _FOUND_BY_READER = f"series=as in a file,{_FOUND}"
 
 # Creates a dataset of that name for the cells.
@@ -69,7 +68,7 @@ def _read_export(
     check_granule(granule, is_swath=positions.schema.HasField("swath"))
     export.check_constants(known.reader_options if known else {})
     names = _names(known, options, export.names)
-    cells = _Cells(positions, export.schema(positions, names, known), export.facts)
+    cells = _Cells(positions, export.schema(positions, names, known), export.facts, is_export=True)
     given = {key: value for key, value in options.items() if value is not None and key not in _COORDINATES}
     options = export.totals(names) | given | {"timeless": positions.time is None}
     return cells, partial(
@@ -95,7 +94,7 @@ def _read(
     running = {each.name: "running" for each in stored if each.time_method == variables.RUNNING_TOTAL}
     conventions.check_meaning(positions, names, {**running, **_totals(options)})
     schema = variables.schema_of(positions, names, known, _totals(options), options.get("stamps"))
-    cells = _Cells(positions, schema)
+    cells = _Cells(positions, schema, joins_former_dataset=known is not None and is_former(known, options))
     answers = _answers(reading, options)
     # A dataset of an earlier release has no answers, and its files are asked nothing.
     is_asked = known is None or "reading" in reading
@@ -112,8 +111,14 @@ def _read(
         answers |= {key: settled[key] for key in ("constant", "unchecked-amounts", "found") if settled.get(key)}
     else:
         inspected = as_file.check_later(positions, names, answers) if is_asked else None
-    series.complete(schema, positions, inspected, known, is_readers=reading.get("found") != _FOUND)
+    series.complete(schema, positions, inspected, known, is_readers=reading.get("found") not in ("rules=2", _FOUND))
     return cells, partial(_create, cells, options, answers)
+
+
+def is_former(dataset: DatasetProto, options: Mapping[str, Any]) -> bool:
+    """Whether it was created with an earlier release's rules, and the user has not vouched for its cells."""
+    rules = int(pairs_of(dataset.reader_options.get("found", "")).get("rules", 1))
+    return rules < _RULES and "former-reading" not in f"{dataset.reader_options.get('ignore')} {options.get('ignore')}"
 
 
 def _names(known: DatasetProto | None, options: Mapping[str, Any], usable: list[str]) -> list[str]:
@@ -166,7 +171,8 @@ def _create(cells: "_Cells", options: Mapping[str, Any], reading: dict[str, str]
         millis=times.duration_millis(options.get("halo_time", "1h")),
     )
     metadata = metadata_of(cells.positions, (each.name for each in cells.schema.variables))
-    reading = {"found": _FOUND, "reading": "1"} | reading
+    # The command of release 0.3 refuses a reading of version 2.
+    reading = {"found": _FOUND, "reading": "2" if cells.show_corrections() else "1"} | reading
     if "running" in _totals(options).values() and (cells.schema.timing == "INSTANTS" or "restart" in options):
         if not _RESTART.fullmatch(str(options.get("restart"))):
             raise bad_argument(
@@ -182,13 +188,25 @@ def _create(cells: "_Cells", options: Mapping[str, Any], reading: dict[str, str]
 
 
 class _Cells:
-    def __init__(self, positions: Positions, schema: DatasetProto, facts: dict[str, str] | None = None) -> None:
+    def __init__(
+        self,
+        positions: Positions,
+        schema: DatasetProto,
+        facts: dict[str, str] | None = None,
+        *,
+        is_export: bool = False,
+        joins_former_dataset: bool = False,
+    ) -> None:
+        self._joins_former_dataset = joins_former_dataset
+        self._is_export = is_export
+        self._has_corrected = False
         self.positions = positions
         self.schema = schema
         self.shape = [positions.data.sizes[name] for name in positions.dimensions]
         self._arrays = [positions.data[each.name] for each in schema.variables]
         if not (self._arrays and self.shape) or 0 in self.shape:
             raise unfit("it has no cells, or no variable with a number for each")
+        self._marks = {each.name: () if is_export else marks.left_in(each) for each in self._arrays}
         self._facts = facts or facts_of(positions, [each.name for each in schema.variables])
         self._cells_at_once = _SLAB_BYTES // (16 + 8 * sum(each.size // math.prod(self.shape) for each in self._arrays))
 
@@ -225,9 +243,14 @@ class _Cells:
                 setattr(slab, field, np.broadcast_to(values, self.shape)[box].tobytes())
             yield slab
 
+    def show_corrections(self) -> bool:
+        """Whether the first slab has a mark that release 0.3 stored as a value."""
+        next(self.slabs())
+        return self._has_corrected
+
     def check_ranges(self) -> None:
         for array in self._arrays:
-            if variables.valid_range(array) != (-np.inf, np.inf):
+            if variables.valid_range(array) != (-np.inf, np.inf) or marks.may_be_in_doubt(array):
                 for box in boxes(self.shape, self._cells_at_once):
                     self._layers(array, box)
 
@@ -235,8 +258,14 @@ class _Cells:
         """A row of the box's values for each combination of the further dimensions."""
         dimensions = self.positions.dimensions
         part = array.variable[dict(zip(dimensions, box, strict=True))].load().transpose(..., *dimensions).values
-        if part.dtype.kind == "f" and "_FillValue" not in array.encoding and (unwritten := part == _DEFAULT_FILL).any():
-            part = np.where(unwritten, np.nan, part)
+        for mark in self._marks[array.name]:
+            if (is_marked := part == mark).any():
+                part = np.where(is_marked, np.nan, part)
+                self._has_corrected |= marks.was_passed_over(array, mark)
+        if self._has_corrected and self._joins_former_dataset:
+            raise marks.former_reading(array)
+        if not self._is_export:
+            marks.check_doubts(array, part)
         variables.check_range(array, part)
         layers = math.prod(part.shape[: part.ndim - len(dimensions)])
         return part.astype("<f4" if np.can_cast(part.dtype, np.float32) else "<f8", copy=False).reshape(layers, -1)

@@ -8,6 +8,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from trixel.ingest import marks
 from trixel.ingest.description import text_of
 from trixel.ingest.positions import Positions, unfit
 from trixel.v1.model_pb2 import DatasetProto
@@ -163,9 +164,11 @@ def _scalars(array: xr.DataArray, stored: DatasetProto.Variable | None) -> dict[
 def check_range(array: xr.DataArray, values: NDArray[Any]) -> None:
     """Refuses any of these, which are some of its values, that lies outside its valid range."""
     low, high = map(np.float64, valid_range(array))
-    if (low, high) != (-np.inf, np.inf) and (
-        outside := values[((values < low) | (values > high)) & np.isfinite(values)]
-    ).size:
+    if (low, high) == (-np.inf, np.inf):
+        return
+    outside = values[((values < low) | (values > high)) & np.isfinite(values)]
+    ends = [*marks.in_both_precisions(float(low)), *marks.in_both_precisions(float(high))]
+    if (outside := outside[~np.isin(outside, [*ends, *marks.left_in(array)])]).size:
         raise unfit(
             f"'{array.name}' has the value {outside[0]}, outside its valid range of {low:g} to {high:g}."
             " Mask such values with where(), or remove the range from its attributes"

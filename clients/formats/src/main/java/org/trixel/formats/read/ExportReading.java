@@ -59,13 +59,22 @@ record ExportReading(ArrayFile file, ExportNote note) {
                 .with(ReadingKey.RESTART, note.restart())
                 .with(ReadingKey.STAMPS, "as-given")
                 .with(ReadingKey.ROUND_TIMES, "none")
+                .with(ReadingKey.MARKS, "data")
                 .with(ReadingKey.REPEATED, "none")
-                .with(ReadingKey.IGNORE_LEVELS, "true");
+                .with(ReadingKey.IGNORE_LEVELS, "true")
+                .withFound(Reading.RULES, Reading.PRESENT_RULES);
         if (isTimeless && !reading.has(ReadingKey.TIME)) {
             reading = reading.with(ReadingKey.TIMELESS, "true");
         }
+        // Only NaN is missing in an export. A fill of NaN would bring in NetCDF's default one, which may be a value
+        // here.
+        List<FileArray> arrays = file.arrays().stream()
+                .map(array -> totals.containsKey(array.name())
+                        ? array.with(array.attributes().with("_FillValue", Double.POSITIVE_INFINITY))
+                        : array)
+                .toList();
         var cells = new CfFile(
-                file,
+                new ArrayFile(file.format(), arrays, file.groupAttributes(), file.resource()),
                 baseName.equals(note.file()) ? note.granule() : baseName,
                 chosen.stream().map(ExportNote.Series::array).toList(),
                 dataset,

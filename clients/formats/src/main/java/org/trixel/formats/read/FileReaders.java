@@ -44,9 +44,10 @@ public final class FileReaders {
     public static SampleFile sample(Path file, Reading given) {
         var draft = new ReadingDraft(given);
         try (var source = openSample(file, draft)) {
+            String version = source.errors().run(source.cells()::showsCorrections) ? "2" : "1";
             return new SampleFile(
                     source.schema().withoutRootGroups(),
-                    draft.settled().with(ReadingKey.READING, "1").withFound(Reading.RULES, "2"),
+                    draft.settled().with(ReadingKey.READING, version).withFound(Reading.RULES, Reading.PRESENT_RULES),
                     source.cells().sources().leftOut(),
                     source.errors().run(new MetadataReader(source)::read));
         }

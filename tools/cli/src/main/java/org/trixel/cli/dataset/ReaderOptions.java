@@ -110,6 +110,12 @@ final class ReaderOptions {
     List<String> zarrFill = List.of();
 
     @Option(
+            names = "--marks",
+            paramLabel = "[VARIABLE=]missing|data",
+            description = "What a quantity's flag_values stand for, and numbers that unpack to its missing_value.")
+    List<String> marks = List.of();
+
+    @Option(
             names = "--round-times",
             paramLabel = "T|none",
             description = "Round times that are stored too coarsely to multiples of this, as in 1h.")
@@ -155,6 +161,8 @@ final class ReaderOptions {
                         validRange,
                         "zarr-fill",
                         zarrFill,
+                        "marks",
+                        marks,
                         "constant",
                         constant,
                         "ignore",

@@ -50,6 +50,7 @@ public final class CfFile {
     private final LayerReaders layers;
     private final LevelOrder levelOrder;
     private final PositionReader positions;
+    private final boolean joinsFormerDataset;
 
     /**
      * The caller must refuse the file if this leaves doubts in the draft.
@@ -100,6 +101,7 @@ public final class CfFile {
         if (!isSample) {
             FormerReadings.check(chosen, draft);
         }
+        joinsFormerDataset = !isSample && FormerReadings.isBefore(3, draft.settled());
         ArrayAttributes ofGroups = file.attributesSeenFrom(chosen.getFirst().group());
         if (isSample
                 && variables.isEmpty()
@@ -144,6 +146,7 @@ public final class CfFile {
         if (isSample) {
             ZarrFills.settle(chosen, valuesBy.apply(ZarrFills.allAsData(chosen)), draft);
             RangeCheck.settle(chosen, frame, valuesBy.apply(draft.settled().with(ReadingKey.VALID_RANGE, "")), draft);
+            DoubtfulMarks.settle(chosen, valuesBy.apply(draft.settled().with(ReadingKey.MARKS, "")), draft);
         } else if (asks) {
             ZarrFills.keepAnswersThatFit(chosen, draft);
         } else {
@@ -166,7 +169,7 @@ public final class CfFile {
         positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, draft.settled(), asks, cache);
         layers = valuesBy.apply(draft.settled());
 
-        var endStamps = new EndStamps(frame, inFile, shipped, draft);
+        var endStamps = new EndStamps(directory, frame, inFile, shipped, draft, cache);
         FileIngestUnits bounded = endStamps.settle(chosen, asks);
         var describer = new VariableDescriber(directory, file, frame, bounded, draft.settled(), dataset, cache);
         List<FileArray> ofOneStepEach =
@@ -228,7 +231,17 @@ public final class CfFile {
     }
 
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
-        return layers.readSettled(stored.get(unit), levelOrder.fileLayers().get(layer), firstRow, rowCount);
+        int inFile = levelOrder.fileLayers().get(layer);
+        LayerValues values = layers.readSettled(stored.get(unit), inFile, firstRow, rowCount);
+        if (joinsFormerDataset) {
+            layers.checkUncorrected(inFile);
+        }
+        return values;
+    }
+
+    /** Whether the first step shows a value that release 0.3 judged otherwise. */
+    public boolean showsCorrections() throws IOException {
+        return layers.showsCorrections();
     }
 
     public long outOfRange() {

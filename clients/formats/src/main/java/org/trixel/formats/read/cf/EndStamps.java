@@ -1,11 +1,15 @@
 package org.trixel.formats.read.cf;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
@@ -26,12 +30,18 @@ import org.trixel.model.time.TimeRange;
  *
  * @param fileUnits as the file gives them
  */
-record EndStamps(CoordinateFrame frame, FileIngestUnits fileUnits, ShippedReading shipped, ReadingDraft draft) {
+record EndStamps(
+        ArrayDirectory directory,
+        CoordinateFrame frame,
+        FileIngestUnits fileUnits,
+        ShippedReading shipped,
+        ReadingDraft draft,
+        ChunkCache cache) {
     private static final Pattern END = TimeWords.anyOf("end|ending");
     private static final int FEBRUARY = 2;
 
     /** Returns the steps, with bounds if the reading supplies them. */
-    FileIngestUnits settle(List<FileArray> variables, boolean asks) {
+    FileIngestUnits settle(List<FileArray> variables, boolean asks) throws IOException {
         if (!fileUnits.areTimeSteps() || fileUnits.timing() == Schema.Timing.BOUNDED) {
             return fileUnits;
         }
@@ -41,7 +51,7 @@ record EndStamps(CoordinateFrame frame, FileIngestUnits fileUnits, ShippedReadin
         Optional<FileArray> statistic =
                 variables.stream().filter(this::isStatistic).findFirst();
         if (asks && statistic.isPresent() && !draft.settled().has(ReadingKey.STAMPS)) {
-            signOfEnds().ifPresent(sign -> ask(statistic.get(), sign));
+            unlinkedBounds().or(this::signOfEnds).ifPresent(sign -> ask(statistic.get(), sign));
         }
         return fileUnits;
     }
@@ -96,6 +106,33 @@ record EndStamps(CoordinateFrame frame, FileIngestUnits fileUnits, ShippedReadin
                         .or(() -> InformalMethods.of(variable.attributes()))
                         .filter(method -> !method.equalsIgnoreCase("point"))
                         .isPresent();
+    }
+
+    /** Tools lose the attribute that links a time to its bounds, and keep the bounds. */
+    private Optional<String> unlinkedBounds() throws IOException {
+        if (!(frame.time().orElse(null) instanceof TimeCoordinates.Elapsed time)) {
+            return Optional.empty();
+        }
+        for (FileArray array : directory.all()) {
+            if (FileIngestUnits.hasShapeOfBounds(array, time) && array.holdsNumbers() && endsAtStamps(array, time)) {
+                return Optional.of("%s looks like bounds that end at its stamps, but its time does not name them"
+                        .formatted(array.path()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean endsAtStamps(FileArray bounds, TimeCoordinates.Elapsed time) throws IOException {
+        try {
+            long[] ends = FileIngestUnits.ends(time, bounds, cache);
+            return IntStream.range(0, fileUnits.units().size()).anyMatch(step -> {
+                TimeRange period = FileIngestUnits.between(ends[2 * step], ends[2 * step + 1]);
+                return new Step(((Step) fileUnits.units().get(step)).time(), period).isStampedAtEnd();
+            });
+        } catch (UnreadableFile _) {
+            // Then it holds no times.
+            return false;
+        }
     }
 
     /** CF lets a mean have no bounds, so that alone is no doubt. */

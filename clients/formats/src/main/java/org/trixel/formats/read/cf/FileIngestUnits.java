@@ -91,14 +91,22 @@ record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
         return timing != Schema.Timing.TIMELESS && !isGranule();
     }
 
-    /** Bounds have their time's units and calendar, unless they state their own. */
-    private static long[] ends(TimeCoordinates.Elapsed time, FileArray bounds, ChunkCache cache) throws IOException {
-        List<ArrayDimension> vertices = bounds.dimensions().stream()
+    static boolean hasShapeOfBounds(FileArray array, TimeCoordinates time) {
+        List<ArrayDimension> vertices = verticesOf(array, time);
+        return vertices.size() == 1
+                && vertices.getFirst().length() == 2
+                && array.dimensions().size() == time.dimensions().size() + 1;
+    }
+
+    private static List<ArrayDimension> verticesOf(FileArray bounds, TimeCoordinates time) {
+        return bounds.dimensions().stream()
                 .filter(dimension -> !time.dimensions().contains(dimension))
                 .toList();
-        if (vertices.size() != 1
-                || vertices.getFirst().length() != 2
-                || bounds.dimensions().size() != time.dimensions().size() + 1) {
+    }
+
+    /** Bounds have their time's units and calendar, unless they state their own. */
+    static long[] ends(TimeCoordinates.Elapsed time, FileArray bounds, ChunkCache cache) throws IOException {
+        if (!hasShapeOfBounds(bounds, time)) {
             throw new UnreadableFile(
                     "the time bounds, %s, are not two numbers for each step. Correct or remove them", bounds.path());
         }
@@ -109,7 +117,8 @@ record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
         return times(
                 new TimeCoordinates.Elapsed(
                         bounds, time.units().countsLeapSeconds() ? units.countingLeapSeconds() : units),
-                ArrayPlane.inFileOrder(time.dimensions(), vertices.getFirst()),
+                ArrayPlane.inFileOrder(
+                        time.dimensions(), verticesOf(bounds, time).getFirst()),
                 cache);
     }
 

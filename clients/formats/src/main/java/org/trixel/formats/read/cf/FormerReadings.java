@@ -7,25 +7,37 @@ import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
 
-/** Keeps a file that release 0.2 misread out of that release's datasets, whose cells may have been misread so. */
+/** Keeps a file that an earlier release misread out of that release's datasets, whose cells may have been misread so. */
 final class FormerReadings {
     private static final String WAIVER = "former-reading";
 
     private FormerReadings() {}
 
+    /** Whether the dataset is from before these {@link Reading#RULES}, and the user has not vouched for its cells. */
+    static boolean isBefore(int rules, Reading reading) {
+        return reading.rules() < rules && !reading.items(ReadingKey.IGNORE).contains(WAIVER);
+    }
+
+    /** For what a file's attributes show. */
     static void check(List<FileArray> variables, ReadingDraft draft) {
-        Reading reading = draft.settled();
-        if (reading.found(Reading.RULES).isPresent()
-                || reading.items(ReadingKey.IGNORE).contains(WAIVER)) {
-            return;
+        if (isBefore(2, draft.settled())) {
+            variables.stream()
+                    .filter(variable -> variable.attributes().has(ArrayAttributes.MISREAD))
+                    .findFirst()
+                    .ifPresent(variable ->
+                            draft.ask(refusal(variable, variable.attributes().text(ArrayAttributes.MISREAD))));
         }
-        variables.stream()
-                .filter(variable -> variable.attributes().has(ArrayAttributes.MISREAD))
-                .findFirst()
-                .ifPresent(variable -> draft.ask(
-                        ("the dataset is from an earlier release, which misread %s in such files: it %s. Create the"
-                                        + " dataset again; or if it holds no cells that were read so, give `--ignore %s`")
-                                .formatted(
-                                        variable.name(), variable.attributes().text(ArrayAttributes.MISREAD), WAIVER)));
+        if (isBefore(3, draft.settled())) {
+            variables.stream()
+                    .filter(variable -> DoubtfulMarks.areMissing(variable, draft.settled()))
+                    .forEach(variable -> draft.ask(refusal(variable, "took the cells that --marks hides for values")));
+        }
+    }
+
+    /** @param misreading words that follow "it" */
+    static String refusal(FileArray variable, String misreading) {
+        return ("the dataset is from an earlier release, which misread %s in such files: it %s. Create the"
+                        + " dataset again; or if it holds no cells that were read so, give `--ignore %s`")
+                .formatted(variable.name(), misreading, WAIVER);
     }
 }

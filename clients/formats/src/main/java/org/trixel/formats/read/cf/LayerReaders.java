@@ -25,6 +25,7 @@ final class LayerReaders {
     private static final int BAND_CELLS = 1 << 18;
     private static final int SAMPLE_CELLS = 1 << 24;
     private static final int MAX_SAMPLE_BANDS = 1 << 12;
+    private static final int BANDS_OF_A_GLANCE = 8;
     private static final double GOLDEN_RATIO = (Math.sqrt(5) - 1) / 2;
 
     private final CoordinateFrame frame;
@@ -36,8 +37,14 @@ final class LayerReaders {
     private final List<PlaneReader> readers = new ArrayList<>();
     private final List<Layer> layers = new ArrayList<>();
 
-    /** @param unsettledFill NaN, or a Zarr fill value that the reading gives no meaning, and that must not occur */
-    private record Layer(FileArray variable, PlaneReader reader, int index, double unsettledFill) {}
+    /** @param unsettledFill NaN, or a Zarr fill value that the reading gives no meaning, and that must not occur
+     * @param unsettledMarks empty if the reading says what those mean */
+    private record Layer(
+            FileArray variable,
+            PlaneReader reader,
+            int index,
+            double unsettledFill,
+            Optional<DoubtfulMarks> unsettledMarks) {}
 
     LayerReaders(
             List<FileArray> variables,
@@ -60,8 +67,12 @@ final class LayerReaders {
             var reader = new PlaneReader(asChosen(variable, reading), plane, cache);
             readers.add(reader);
             double fill = ZarrFills.unsettledOf(variable, reading);
+            Optional<DoubtfulMarks> marks =
+                    reading.choiceFor(ReadingKey.MARKS, variable.name()).isEmpty()
+                            ? Optional.of(new DoubtfulMarks(variable))
+                            : Optional.empty();
             IntStream.range(0, layerCount(variable))
-                    .forEach(index -> layers.add(new Layer(variable, reader, index, fill)));
+                    .forEach(index -> layers.add(new Layer(variable, reader, index, fill, marks)));
         }
     }
 
@@ -88,7 +99,36 @@ final class LayerReaders {
         if (!Double.isNaN(chosen.unsettledFill()) && ZarrFills.occursIn(values, chosen.unsettledFill())) {
             throw new UnreadableFile("%s", ZarrFills.doubtAbout(chosen.variable()));
         }
+        chosen.unsettledMarks().ifPresent(marks -> marks.add(values));
+        chosen.unsettledMarks().flatMap(DoubtfulMarks::doubt).ifPresent(doubt -> {
+            throw new UnreadableFile("%s", doubt);
+        });
         return values;
+    }
+
+    void checkUncorrected(int layer) {
+        if (layers.get(layer).reader().hasCorrected()) {
+            throw new UnreadableFile(
+                    "%s",
+                    FormerReadings.refusal(
+                            layers.get(layer).variable(),
+                            "passed over a mark or a valid range in the other precision, or NetCDF's default fill"));
+        }
+    }
+
+    /** Looks at the first step of each variable of floats, in a few bands from top to bottom. */
+    boolean showsCorrections() throws IOException {
+        int bands = Math.ceilDiv(plane.rows(), bandRows());
+        for (int layer = 0; layer < count(); layer++) {
+            Layer chosen = layers.get(layer);
+            if (chosen.index() == 0 && chosen.variable().numbers().type().isFloat()) {
+                for (int band = 0; band < bands; band += Math.ceilDiv(bands, BANDS_OF_A_GLANCE)) {
+                    int row = band * bandRows();
+                    read(0, layer, row, Math.min(bandRows(), plane.rows() - row));
+                }
+            }
+        }
+        return readers.stream().anyMatch(PlaneReader::hasCorrected);
     }
 
     LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
@@ -150,7 +190,9 @@ final class LayerReaders {
     }
 
     private static FileArray asChosen(FileArray variable, Reading reading) {
-        FileArray chosen = ZarrFills.asChosen(variable, reading);
+        FileArray chosen = ZarrFills.asChosen(
+                DoubtfulMarks.areMissing(variable, reading) ? new DoubtfulMarks(variable).asMissing() : variable,
+                reading);
         return reading.choiceFor(ReadingKey.VALID_RANGE, variable.name()).equals(Optional.of("ignored"))
                 ? ValidRange.without(chosen)
                 : chosen;

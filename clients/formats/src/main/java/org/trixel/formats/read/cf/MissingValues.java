@@ -7,6 +7,8 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.NumberType;
 
 /**
@@ -16,38 +18,86 @@ import org.trixel.formats.read.array.NumberType;
  */
 sealed interface MissingValues {
 
-    /** The range is finite, so that infinities and NaN fall outside it. */
-    record Floats(double[] marks, double min, double max) implements MissingValues {
+    /** What tests have met so far. */
+    final class Tally {
+        /** Finite numbers, other than marks, that lay outside the range. */
+        long outOfRange;
+
+        /** Numbers that release 0.3 judged otherwise. See {@link FormerReadings}. */
+        long corrected;
+    }
+
+    /**
+     * The range is finite, so that infinities and NaN fall outside it.
+     *
+     * @param impliedMarks those that no attribute gives: the marks in the other precision, and a default fill beside NaN
+     * @param impliedEnds the range's ends in the other precision, which are valid as those are
+     */
+    record Floats(double[] marks, double min, double max, double[] impliedMarks, double[] impliedEnds)
+            implements MissingValues {
         private static final int RUN = 2048;
         /** Added to the bits of a magnitude, this makes only those of NaN negative. */
         private static final int NAN_OVERFLOWS = Integer.MAX_VALUE - Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
-        static Floats of(NumberType type, List<Number> marks, Optional<Number> min, Optional<Number> max) {
+        static Floats of(NumberType type, List<Number> marks, List<Number> implied, ValidRange range) {
+            double[] stated = finite(type, marks.stream()).toArray();
             return new Floats(
-                    marks.stream()
-                            .mapToDouble(mark -> cast(type, mark))
-                            .filter(Double::isFinite)
-                            .distinct()
+                    stated,
+                    finite(type, range.min().stream()).findAny().orElse(-Double.MAX_VALUE),
+                    finite(type, range.max().stream()).findAny().orElse(Double.MAX_VALUE),
+                    inBothPrecisions(type, Stream.concat(marks.stream(), implied.stream()))
+                            .filter(mark -> !contains(stated, mark))
                             .toArray(),
-                    min.map(bound -> cast(type, bound)).filter(Double::isFinite).orElse(-Double.MAX_VALUE),
-                    max.map(bound -> cast(type, bound)).filter(Double::isFinite).orElse(Double.MAX_VALUE));
+                    inBothPrecisions(type, Stream.concat(range.min().stream(), range.max().stream()))
+                            .toArray());
         }
 
-        /** Returns how many finite numbers, other than the marks, lay outside the range. */
-        int blank(float[] values) {
-            int outside = 0;
+        private static DoubleStream finite(NumberType type, Stream<Number> numbers) {
+            return numbers.mapToDouble(number -> cast(type, number))
+                    .filter(Double::isFinite)
+                    .distinct();
+        }
+
+        /**
+         * Either the data or the attribute may have passed through float32: 1e30 comes out as 1.0000000150474662e30, and
+         * that was written as 1e30. No other number nearby is taken for it.
+         */
+        static DoubleStream inBothPrecisions(NumberType type, Stream<Number> numbers) {
+            return finite(type, numbers)
+                    .flatMap(number -> {
+                        float narrow = (float) number;
+                        if (type != NumberType.FLOAT64
+                                || Float.isInfinite(narrow)
+                                || Math.abs(narrow) < Float.MIN_NORMAL) {
+                            return DoubleStream.of(number);
+                        }
+                        return DoubleStream.of(
+                                number, narrow == number ? Double.parseDouble(Float.toString(narrow)) : narrow);
+                    })
+                    .distinct();
+        }
+
+        void blank(float[] values, Tally tally) {
             int[] bits = new int[Math.min(RUN, values.length)];
             MemorySegment bitsAsMemory = MemorySegment.ofArray(bits);
             for (int from = 0; from < values.length; ) {
                 int count = Math.min(RUN, values.length - from);
                 // A loop over floatToRawIntBits would not become vector code.
                 MemorySegment.copy(values, from, bitsAsMemory, ValueLayout.JAVA_FLOAT, 0, count);
-                if (!admitsUpTo(largestMagnitude(bits, count))) {
-                    outside += blank(values, from, from + count);
+                float largest = largestMagnitude(bits, count);
+                if (!admitsUpTo(largest)) {
+                    tally.outOfRange += blank(values, from, from + count);
+                }
+                for (double mark : impliedMarks) {
+                    for (int i = from; Math.abs(mark) <= largest && i < from + count; i++) {
+                        if (values[i] == mark) {
+                            values[i] = Float.NaN;
+                            tally.corrected++;
+                        }
+                    }
                 }
                 from += count;
             }
-            return outside;
         }
 
         boolean admitsUpTo(float magnitude) {
@@ -86,28 +136,42 @@ sealed interface MissingValues {
             return outside;
         }
 
-        int blank(double[] values) {
-            int outside = 0;
-            for (int pass = 0; pass < Math.max(1, marks.length); pass++) {
-                double mark = marks.length == 0 ? Double.NaN : marks[pass];
-                for (int i = 0; i < values.length; i++) {
-                    double value = values[i];
-                    if (!(value >= min && value <= max) || value == mark) {
-                        outside += value != mark && isNoMark(value) ? 1 : 0;
-                        values[i] = Double.NaN;
-                    }
+        void blank(double[] values, Tally tally) {
+            double leastMark = DoubleStream.concat(DoubleStream.of(marks), DoubleStream.of(impliedMarks))
+                    .map(Math::abs)
+                    .min()
+                    .orElse(Double.POSITIVE_INFINITY);
+            for (int i = 0; i < values.length; i++) {
+                double value = values[i];
+                boolean isInRange = value >= min && value <= max;
+                if (isInRange && Math.abs(value) < leastMark) {
+                    continue;
+                }
+                if (!Double.isFinite(value) || contains(marks, value)) {
+                    values[i] = Double.NaN;
+                } else if (contains(impliedMarks, value)) {
+                    values[i] = Double.NaN;
+                    tally.corrected += isInRange ? 1 : 0;
+                } else if (!isInRange && contains(impliedEnds, value)) {
+                    tally.corrected++;
+                } else if (!isInRange) {
+                    values[i] = Double.NaN;
+                    tally.outOfRange++;
                 }
             }
-            return outside;
         }
 
         private boolean isNoMark(double value) {
-            for (double mark : marks) {
-                if (value == mark) {
-                    return false;
+            return Double.isFinite(value) && !contains(marks, value) && !contains(impliedMarks, value);
+        }
+
+        static boolean contains(double[] numbers, double value) {
+            for (double number : numbers) {
+                if (value == number) {
+                    return true;
                 }
             }
-            return Double.isFinite(value);
+            return false;
         }
 
         static double cast(NumberType type, Number number) {
@@ -158,7 +222,8 @@ sealed interface MissingValues {
 
         /** The same rule, for integers small enough to be floats exactly. */
         Floats asFloats() {
-            return new Floats(Arrays.stream(marks).asDoubleStream().toArray(), (double) min, (double) max);
+            double[] none = {};
+            return new Floats(Arrays.stream(marks).asDoubleStream().toArray(), (double) min, (double) max, none, none);
         }
 
         private static Optional<Long> castBound(NumberType type, Number bound) {

@@ -55,6 +55,10 @@ final class PlaneReader {
         return decoder.outOfRange();
     }
 
+    boolean hasCorrected() {
+        return decoder.hasCorrected();
+    }
+
     int chunkRows() {
         return rowAxis < 0 || plane.rowDimensions().size() > 1 ? plane.rows() : reader.chunkLength(rowAxis);
     }

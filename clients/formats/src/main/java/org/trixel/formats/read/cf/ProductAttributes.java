@@ -270,6 +270,9 @@ final class ProductAttributes {
             }
             marks.addAll(further);
         }
+        restated.put(
+                DoubtfulMarks.OWN_MISSING_VALUE,
+                List.copyOf(given.withListSplit("missing_value").numbers("missing_value")));
         restated.put("missing_value", marks);
     }
 

@@ -32,7 +32,7 @@ final class ValueDecoder {
     private final MissingValues missing;
     private final double storedOffset;
     private final ValidRange unpackedRange;
-    private long outOfRange;
+    private final MissingValues.Tally tally = new MissingValues.Tally();
 
     ValueDecoder(FileArray array) {
         ArrayAttributes attributes = array.attributes();
@@ -43,13 +43,17 @@ final class ValueDecoder {
                 single(array, "add_offset", Packing.NONE.offset()));
 
         var marks = new ArrayList<>(attributes.numbers("_FillValue"));
+        // xarray gives every float a fill of NaN, and leaves the default one in the cells where it found it.
+        List<Number> implied = marks.stream().allMatch(mark -> Double.isNaN(mark.doubleValue()))
+                ? List.of(NETCDF_DEFAULT_FILL)
+                : List.of();
         if (marks.isEmpty() && type.isFloat()) {
             marks.add(NETCDF_DEFAULT_FILL);
         }
         marks.addAll(attributes.numbers("missing_value"));
         ValidRange range = ValidRange.ofStored(attributes, type);
         missing = type.isFloat()
-                ? MissingValues.Floats.of(type, marks, range.min(), range.max())
+                ? MissingValues.Floats.of(type, marks, implied, range)
                 : MissingValues.Integers.of(type, marks, range.min(), range.max());
         storedOffset = single(array, STORED_OFFSET, 0);
         unpackedRange = ValidRange.ofUnpacked(attributes, type);
@@ -67,7 +71,12 @@ final class ValueDecoder {
 
     /** How many of the numbers that it has decoded lay outside the valid range, fills aside. */
     long outOfRange() {
-        return outOfRange;
+        return tally.outOfRange;
+    }
+
+    /** Whether it has decoded a number that release 0.3 judged otherwise. */
+    boolean hasCorrected() {
+        return tally.corrected > 0;
     }
 
     boolean isPacked() {
@@ -79,7 +88,7 @@ final class ValueDecoder {
         if (storedOffset != 0) {
             values = lessOffset(values);
         }
-        outOfRange += unpackedRange.blank(values);
+        tally.outOfRange += unpackedRange.blank(values);
         return values;
     }
 
@@ -110,14 +119,14 @@ final class ValueDecoder {
                 values[i] = Float.float16ToFloat(numbers.getShort(2 * i));
             }
         }
-        outOfRange += rule.blank(values);
+        rule.blank(values, tally);
         return new LayerValues.Floats(values, packing);
     }
 
     private LayerValues doubles(ByteBuffer numbers, int count, MissingValues.Floats rule) {
         double[] values = new double[count];
         numbers.asDoubleBuffer().get(values);
-        outOfRange += rule.blank(values);
+        rule.blank(values, tally);
         return new LayerValues.Doubles(values, packing);
     }
 
@@ -138,7 +147,7 @@ final class ValueDecoder {
         }
         MissingValues.Floats floatRule = rule.asFloats();
         if (!floatRule.admitsUpTo(1 << Byte.SIZE * type.bytes())) {
-            outOfRange += floatRule.blank(values);
+            floatRule.blank(values, tally);
         }
         return new LayerValues.Floats(values, packing);
     }
@@ -149,7 +158,7 @@ final class ValueDecoder {
         for (int i = 0; i < count; i++) {
             long number = type.bytes() == 4 ? numbers.getInt(4 * i) & mask : numbers.getLong(8 * i);
             if (rule.includes(number)) {
-                outOfRange += rule.isMark(number) ? 0 : 1;
+                tally.outOfRange += rule.isMark(number) ? 0 : 1;
                 values[i] = Double.NaN;
             } else if (type == NumberType.UINT64) {
                 values[i] = UnsignedLong.fromLongBits(number).doubleValue();

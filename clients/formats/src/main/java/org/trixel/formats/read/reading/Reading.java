@@ -1,6 +1,7 @@
 package org.trixel.formats.read.reading;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,8 +27,10 @@ public record Reading(Map<ReadingKey, String> entries) {
     /** Stands, in a draft, for a choice that the user has yet to make. */
     public static final String OPEN = "?";
 
-    /** Is {@link #found} in the readings of datasets that were created after release 0.2. */
+    /** Under this name it is {@link #found} which release's rules a dataset was created with: 2 for 0.3, and 3 for 0.4. */
     public static final String RULES = "rules";
+
+    public static final String PRESENT_RULES = "3";
 
     private static final Splitter ITEMS = Splitter.on(',').trimResults().omitEmptyStrings();
 
@@ -106,6 +109,11 @@ public record Reading(Map<ReadingKey, String> entries) {
     /** What was noted of the sample file under this name. */
     public Optional<String> found(String name) {
         return Optional.ofNullable(pairs(ReadingKey.FOUND).get(asItem(name)));
+    }
+
+    /** 1 for a dataset of release 0.2 or earlier. */
+    public int rules() {
+        return found(RULES).map(Ints::tryParse).orElse(1);
     }
 
     public Reading withFound(String name, String value) {

@@ -23,6 +23,11 @@ public enum ReadingKey {
     PACKING(Kind.TEXT, "The attributes SCALE,OFFSET for which value = stored * SCALE + OFFSET; or 'usual'."),
     VALID_RANGE(Kind.CHOICE_BY_VARIABLE, "Whether values outside the valid range are missing.", "applied", "ignored"),
     ZARR_FILL(Kind.CHOICE_BY_VARIABLE, "What a Zarr array's fill value stands for.", "missing", "data"),
+    MARKS(
+            Kind.CHOICE_BY_VARIABLE,
+            "What a quantity's flag_values stand for, and packed numbers that unpack to its missing_value.",
+            "missing",
+            "data"),
     ACCUMULATION(Kind.TEXT, "For GRIB, the length of accumulation to read, such as 6h."),
     TOTALS(
             Kind.CHOICE_BY_VARIABLE,
@@ -49,8 +54,11 @@ public enum ReadingKey {
     FOUND(Kind.LIST, ""),
     /** Variables that may be running totals, of which the sample had too few steps to tell. */
     UNCHECKED_AMOUNTS(Kind.LIST, ""),
-    /** The version of these keys. Only a stored reading has it, so a client that lacks them refuses to ingest. */
-    READING(Kind.CHOICE, "", "1");
+    /**
+     * The version of these keys. Only a stored reading has it, so a client that lacks them refuses to ingest. It is 2 if
+     * release 0.3 would have misread the sample's values, which keeps that release's command out.
+     */
+    READING(Kind.CHOICE, "", "1", "2");
 
     enum Kind {
         TEXT,

@@ -35,6 +35,23 @@ class ValueDecoderTest {
     }
 
     @Test
+    void aMarkHoldsInTheOtherPrecisionAndItsNeighboursStay() {
+        for (Number mark : List.<Number>of(1e30, 1e30f, (double) 1e30f)) {
+            assertThat(decode(NumberType.FLOAT64, Map.of("_FillValue", List.of(mark)), 1e30, 1e30f, Math.nextUp(1e30)))
+                    .containsExactly(MISSING, MISSING, Math.nextUp(1e30));
+        }
+        assertThat(decode(NumberType.FLOAT64, Map.of("missing_value", List.of(1e-60, 1e300)), 0, Float.MAX_VALUE))
+                .containsExactly(0, Float.MAX_VALUE);
+    }
+
+    @Test
+    void theEndsOfARangeAreValidInTheOtherPrecision() {
+        Map<String, List<Object>> range = Map.of("valid_min", List.of(0.1f), "valid_max", List.of(0.3));
+        assertThat(decode(NumberType.FLOAT64, range, 0.1, 0.3f, Math.nextUp(0.3)))
+                .containsExactly(0.1, 0.3f, MISSING);
+    }
+
+    @Test
     void anAttributeThatTheTypeCannotHoldMarksNothing() {
         Map<String, List<Object>> attributes =
                 Map.of("missing_value", List.of(Double.NaN, 1e20, -9999), "valid_max", List.of(1000));
@@ -91,6 +108,8 @@ class ValueDecoderTest {
         float fill = (float) 9.9692099683868690e+36;
         assertThat(decode(NumberType.FLOAT32, Map.of(), fill)).containsExactly(MISSING);
         assertThat(decode(NumberType.FLOAT32, Map.of("_FillValue", List.of(Float.NaN)), fill))
+                .containsExactly(MISSING);
+        assertThat(decode(NumberType.FLOAT32, Map.of("_FillValue", List.of(-9f)), fill))
                 .containsExactly(fill);
         assertThat(decode(NumberType.INT16, Map.of(), -32767)).containsExactly(-32767);
     }
