@@ -75,6 +75,13 @@ def test_times_that_would_have_to_be_guessed_are_refused(mirror, tmp_path, rando
     mirror.cluster.call("dataset", "create", "guessed", like=file).failed()
 
 
+def test_julian_dates_are_read_whatever_their_epoch(mirror, tmp_path, random):
+    days = 80 * 365 + 20 + np.array([0, 58, 59])
+    mirror.load("iitm", steps(tmp_path / "a.nc", random, days, units="days since 1850-01-01", calendar="julian"))
+    job = {"from": "iitm", "time": ["1930-01-01", "1930-04-01"], "group": {"time": "month"}}
+    assert mirror.check(job | {"compute": {"x": "max(day)"}})["expected"].values["x"].tolist() == [1, 28, 1]
+
+
 def test_bounds_choose_the_step_however_long_it_is(mirror, tmp_path, random):
     months = np.array([[0, 31], [31, 60], [91, 121]]) * 24
     mirror.load("monthly", steps(tmp_path / "a.nc", random, months[:, 0], bounds=months))

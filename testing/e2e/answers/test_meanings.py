@@ -479,7 +479,6 @@ def test_what_is_not_the_cells_position_is_refused(mirror, tmp_path):
         "ground_track": (xr.Dataset({"v": (("y", "x"), X)} | scans), {}, "platform's position"),
         "no_earth": (projected("lambert_conformal_conic", CONE, "m"), {}, "has no earth_radius"),
         "scaled": (projected("lambert_conformal_conic", CONE | SPHERE | SCALED, "m"), {}, "has a scale_factor"),
-        "ellipsoid": (projected("lambert_azimuthal_equal_area", ORIGIN | ELLIPSOID, "m"), {}, "pyproj"),
         "named_axes": (projected(*MAPPINGS[-1]), {"latitude": "y", "longitude": "x"}, "axis of a map"),
         "maybe_rotated": (step(0, None, {"grid_mapping": "pole"}).assign(pole=pole), {}, "may be rotated"),
         "west": (
@@ -541,7 +540,8 @@ def test_real_projected_files(mirror, hard_files):
 
 
 def test_the_remedy_for_a_mapping_that_is_not_computed_can_be_followed(mirror, tmp_path):
-    data = projected("lambert_azimuthal_equal_area", ORIGIN | ELLIPSOID, "m")
+    data = projected("vertical_perspective", ORIGIN | ELLIPSOID | {"perspective_point_height": 2e7}, "m")
+    assert "pyproj" in refused_at_creation(mirror, save(data, tmp_path / "refused.nc"))
     crs = pyproj.CRS.from_cf(data.crs.attrs)
     lon, lat = pyproj.Transformer.from_crs(crs, crs.geodetic_crs, always_xy=True).transform(
         *np.meshgrid(data.x, data.y)

@@ -96,4 +96,30 @@ def test_an_ocean_s_wrap_and_fold_are_dropped(mirror, tmp_path):
     assert "`--repeated none`" in mirror.cluster.call("ingest", "ocean", own).failed()
     assert load(mirror, "whole", tmp_path / "a.nc", own, repeated="none")["cells"] == 40
     mirror.load("partly", own)
-    assert mirror.cluster.json("dataset", "show", "partly")["reader_options"]["repeated"] == "row 4,column 7"
+    assert mirror.cluster.json("dataset", "show", "partly")["reader_options"]["repeated"].startswith(
+        "row 4,column 7,others "
+    )
+
+
+def test_longitudes_that_overlap_count_once(mirror, tmp_path):
+    def file(hour, first=0.0):
+        lon = np.arange(20.0, 421, 10)
+        axes = {"time": ("time", [hour], HOURS), "lat": ("lat", [0.0, 1], NORTH), "lon": ("lon", lon, EAST)}
+        values = np.ones((1, 2, 1)) * (lon % 360)
+        values[..., 2] += first
+        return save(xr.Dataset({"v": (("time", "lat", "lon"), values)}, axes), tmp_path / f"{hour}.nc")
+
+    mirror.load("overlap", file(0), file(1))
+    assert ask(mirror, "overlap", "count(@.v)") + ask(mirror, "overlap", "mean(@.v)") == [2 * 2 * 36, 175]
+    assert "`--repeated none`" in mirror.cluster.call("ingest", "overlap", file(2, first=1)).failed()
+
+
+def test_any_cell_that_repeats_a_position_and_its_values_counts_once(mirror, tmp_path):
+    random = np.random.default_rng(1)
+    place, value = random.integers(300, size=(20, 30)), random.integers(2, size=(20, 30))
+    coordinates = {"lat": (("y", "x"), place / 8, NORTH), "lon": (("y", "x"), place % 7.0, EAST)}
+    data = xr.Dataset({"v": (("y", "x"), np.where(value, place, np.nan))}, coordinates).expand_dims(time=[0.0, 1])
+    data.time.attrs = HOURS
+    mirror.load("scattered", *(save(data.isel(time=[step]), tmp_path / f"{step}.nc") for step in (0, 1)))
+    job = {"from": "scattered", "time": ["2020-01-01", "2020-01-02"], "compute": {"x": "count(lat)"}}
+    assert mirror.check(job)["expected"].values["x"] == 2 * len(np.unique(2 * place + value))

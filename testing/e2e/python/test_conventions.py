@@ -62,6 +62,7 @@ CASES = {
     "averaging_type": (stamped().assign_attrs(averaging_type="AVERAGE"), {}),
     "nodata": (days(a={"nodata": -9999.0}).fillna(-9999), {}),
     "packing": (days(a={"Slope": 2.0, "Intercept": 1.0}), {"packing": "Slope,Intercept"}),
+    "overlap": (days().isel(lon=[0, 1, 0]).assign_coords(lon=[-0.5, 1, 359.5]), {}),
     "stamps": (days(), {"totals": {"a": "per-step"}, "stamps": "end"}),
 }
 

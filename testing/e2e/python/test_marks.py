@@ -1,6 +1,7 @@
-"""No mark for missing cells is stored as a value, from a file or from memory, and earlier datasets take none in silence."""
+"""No mark for missing cells is stored as a value, from a file or from memory."""
 
 import os
+import uuid
 
 import netCDF4
 import numpy as np
@@ -42,6 +43,10 @@ def write(path, **variables):
     return path
 
 
+def ingest(store, name, source, **options):
+    return store.ingest(name, source, create=True, **options)
+
+
 def counts(store, name):
     return {key: int(value) for key, value in store[name].count().compute().items()}
 
@@ -74,7 +79,7 @@ def test_a_mark_holds_in_the_other_precision(store, tmp_path):
         "both": (xr.load_dataset(file), {"packing": "usual"}),
     }
     for road, (source, options) in roads.items():
-        store.ingest(road, source, **options)
+        ingest(store, road, source, **options)
         assert counts(store, road) == three, road
     # So the command of release 0.3, which would misread such files, refuses these datasets.
     assert {store._catalog.describe(road).message.dataset.reader_options["reading"] for road in roads} == {"2"}
@@ -83,28 +88,28 @@ def test_a_mark_holds_in_the_other_precision(store, tmp_path):
 def test_an_earlier_dataset_takes_only_what_its_release_read_rightly(store, tmp_path):
     clean = write(tmp_path / "a.nc", v=("f8", [1, 2, 3, 1e30], {"_FillValue": 1e30}))
     widened = write(tmp_path / "b.nc", v=("f8", [1, 2, WIDENED, 1e30], {"_FillValue": 1e30}))
-    store.ingest("present", clean)
+    ingest(store, "present", clean)
     dataset = store._catalog.describe("present").message.dataset
     assert dataset.reader_options["reading"] == "1"
     dataset.name = "earlier"
     dataset.reader_options["found"] = dataset.reader_options["found"].replace("rules=3", "rules=2")
-    request = CreateRequest(id="earlier", dataset=dataset, timeout_millis=30_000)
+    request = CreateRequest(id=str(uuid.uuid4()), dataset=dataset, timeout_millis=30_000)
     store._catalog.federation.call("CreateDataset", lambda _: request, Empty)
-    store.ingest("earlier", clean)
+    ingest(store, "earlier", clean)
     for source, options in (widened, {}), (xr.load_dataset(widened), {}), (xr.load_dataset(widened), {"ignore": "x"}):
         with pytest.raises(tx.Refused, match="earlier release.*former-reading"):
-            store.ingest("earlier", source, **options)
+            ingest(store, "earlier", source, **options)
     assert counts(store, "earlier") == {"v": 3}
-    store.ingest("earlier", widened, ignore="former-reading")
+    ingest(store, "earlier", widened, ignore="former-reading")
     assert counts(store, "earlier") == {"v": 2}
 
 
 def test_an_export_keeps_a_value_that_equals_the_default_fill(store, cluster, tmp_path):
-    store.ingest("odd", write(tmp_path / "a.nc", v=("f4", [1, 2, -9, DEFAULT_FILL], {"_FillValue": -9})))
+    ingest(store, "odd", write(tmp_path / "a.nc", v=("f4", [1, 2, -9, DEFAULT_FILL], {"_FillValue": -9})))
     cluster.call("export", "odd", "-o", tmp_path / "out").succeeded()
     (file,) = (tmp_path / "out").glob("*.nc")
     for road, source in {"odd_file": file, "odd_memory": xr.load_dataset(file)}.items():
-        store.ingest(road, source)
+        ingest(store, road, source)
         assert counts(store, road) == {"v": 3}
 
 
@@ -120,17 +125,17 @@ def test_flags_among_measurements_and_an_unpacked_missing_value_are_asked_about(
     kind, stored, attributes = IN_DOUBT[name]
     file = write(tmp_path / "a.nc", v=IN_DOUBT[name])
     with pytest.raises(tx.Refused, match="`--marks v=missing`.*`--marks v=data`"):
-        store.ingest(name, file)
+        ingest(store, name, file)
     with pytest.raises(tx.Refused, match=r"mask them with where\(\)"):
-        store.ingest(name, xr.load_dataset(file))
-    store.ingest(name, file, marks="missing")
+        ingest(store, name, xr.load_dataset(file))
+    ingest(store, name, file, marks="missing")
     assert counts(store, name) == by_reference(file, marks="missing") == {"v": 3}
     assert float(store[name].v.max().compute()) == max(stored[:3]) * float(attributes.get("scale_factor", 1))
 
-    store.ingest(f"{name}_later", write(tmp_path / "b.nc", v=(kind, [1, 2, 3, 4], attributes)))
+    ingest(store, f"{name}_later", write(tmp_path / "b.nc", v=(kind, [1, 2, 3, 4], attributes)))
     with pytest.raises(tx.Refused, match="`--marks v=missing`"):
-        store.ingest(f"{name}_later", file)
-    store.ingest(f"{name}_later", file, marks="v=data")
+        ingest(store, f"{name}_later", file)
+    ingest(store, f"{name}_later", file, marks="v=data")
 
 
 def test_plain_flags_and_packed_marks_are_not_asked_about(store, tmp_path):
@@ -141,7 +146,7 @@ def test_plain_flags_and_packed_marks_are_not_asked_about(store, tmp_path):
         among=("i2", [-200, -100, 5, -1], {"scale_factor": 0.01, "missing_value": -1.0}),
     )
     for road, source in {"plain_file": file, "plain_memory": xr.load_dataset(file)}.items():
-        store.ingest(road, source)
+        ingest(store, road, source)
         assert counts(store, road) == {"quality": 4, "kinds": 4, "among": 3}
 
 
@@ -153,7 +158,7 @@ def test_bounds_that_nothing_links_show_that_means_are_stamped_at_their_end(stor
     file = save(data, tmp_path / "a.nc")
     for source in file, xr.load_dataset(file):
         with pytest.raises(tx.Refused, match="time_bnds looks like bounds.*`--stamps end`"):
-            store.ingest(name, source)
-    store.ingest(name, file, stamps="end")
+            ingest(store, name, source)
+    ingest(store, name, file, stamps="end")
     assert store[name].v.resample(time="MS").mean().compute().time.dt.month.values.tolist() == [3, 4]
-    store.ingest(f"{name}_starts", save(data.assign_coords(time=data.time.copy(data=edges[:-1])), tmp_path / "b.nc"))
+    ingest(store, f"{name}_starts", save(data.assign_coords(time=data.time.copy(data=edges[:-1])), tmp_path / "b.nc"))

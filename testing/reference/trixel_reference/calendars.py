@@ -95,7 +95,7 @@ def decode_times(values, units, calendar_name):
     require(unit, f"{units!r} has no fixed length")
     times = _epoch(epoch_text, calendar_name) + np.rint(np.asarray(values, np.float64) * unit).astype(np.int64)
     if calendar_name == "julian":
-        require(_split_instant(epoch_text)[0][0] > 1900, "a julian epoch must be after 1900")
+        require(np.all(times >= STANDARD.days(1900, 3, 1) * DAY), "julian dates must be from March 1900")
         require(np.all(times < STANDARD.days(2100, 1, 1) * DAY), "julian dates must be before 2100")
     if calendar is NOLEAP:
         return STANDARD.days(*NOLEAP.date(times // DAY)) * DAY + times % DAY, STANDARD
@@ -107,6 +107,8 @@ def _epoch(text, calendar_name):
     if calendar_name in ("standard", "gregorian") and date < (1582, 10, 15):
         # CF's standard calendar is Julian before the reform.
         return (cftime.DatetimeGregorian(*date) - cftime.DatetimeGregorian(1970, 1, 1)).days * DAY + time_of_day
+    if calendar_name == "julian":
+        return (cftime.DatetimeJulian(*date) - cftime.DatetimeJulian(1970, 1, 1)).days * DAY + time_of_day
     return parse_instant(text, _CALENDARS[calendar_name])
 
 

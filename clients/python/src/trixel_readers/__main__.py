@@ -30,6 +30,8 @@ _READERS = {
 def answer(request: dict[str, Any], files: dict[int, tuple[ArrayFile, ExitStack]]) -> bytes | memoryview:
     if "mapping" in request:
         return bytes(importlib.import_module("trixel_readers.datums").shift(**request))
+    if "crs" in request:
+        return bytes(importlib.import_module("trixel_readers.grid_mappings").place(**request))
     number: int = request["file"]
     if "kind" in request:
         reader = importlib.import_module(f"trixel_readers.{_READERS[request['kind']]}")

@@ -1,6 +1,7 @@
 """Positions from a CF grid mapping, by PROJ; and the positions that are not the cells'."""
 
 import re
+from typing import Any
 
 import numpy as np
 
@@ -9,8 +10,10 @@ from .signs import says
 from .stored import Stored
 from .values import decode
 
-_ON_ANY_EARTH = {"geostationary", "lambert_conformal_conic", "albers_conical_equal_area", "polar_stereographic"}
-_ON_A_SPHERE = {"stereographic", "lambert_azimuthal_equal_area", "mercator", "sinusoidal"}
+_CYLINDERS = {"mercator", "lambert_cylindrical_equal_area"}
+_COMPUTED = _CYLINDERS | {"geostationary", "lambert_conformal_conic", "albers_conical_equal_area", "sinusoidal"}
+_COMPUTED |= {"polar_stereographic", "stereographic", "lambert_azimuthal_equal_area", "azimuthal_equidistant"}
+_COMPUTED |= {"orthographic"}
 _ROTATED = "rotated_latitude_longitude"
 _TIME_OR_LEVEL = re.compile("time|lev|layer|depth|height|altitude|pressure", re.IGNORECASE)
 _PLATFORM = re.compile(r"(?<![a-z])((sub)?sat(ellite)?|spacecraft|sc|platform|sub_?point|ssp|nadir)(?![a-z])")
@@ -81,28 +84,39 @@ def _map_axis(axis):
 def _inverse(attributes, x, y):
     import pyproj  # slow to load, and seldom needed
 
-    name = attributes["grid_mapping_name"]
-    unused = {"crs_wkt", "spatial_ref", "inverse_flattening" if "semi_minor_axis" in attributes else None}
-    crs = pyproj.CRS.from_cf(
-        {key: np.asarray(value).tolist() for key, value in attributes.items() if key not in unused}
-    )
-    if name == _ROTATED:
-        require(abs(attributes["grid_north_pole_latitude"]) < 90, "programs differ on such a pole")
-    else:
-        require({"earth_radius", "semi_major_axis"} & set(attributes), "the mapping gives no figure of the Earth")
-        is_scaled = attributes.get("scale_factor_at_projection_origin", 1) != 1
-        require(not is_scaled or name.endswith(("stereographic", "geostationary")), f"{name} is not computed to scale")
-        is_sphere = crs.ellipsoid.semi_minor_metre == crs.ellipsoid.semi_major_metre
-        has_equator = name == "lambert_conformal_conic" and 0 in np.ravel(attributes.get("standard_parallel", []))
-        require(is_sphere or not has_equator, "the equator is not computed as a parallel on an ellipsoid")
-        is_polar = name == "stereographic" and abs(attributes["latitude_of_projection_origin"]) == 90
-        axes = crs.ellipsoid.semi_major_metre, crs.ellipsoid.semi_minor_metre
-        is_like_utm = name == "transverse_mercator" and np.allclose(axes, (6378137, 6356752.314), rtol=0, atol=0.5)
-        require(
-            name in _ON_ANY_EARTH or is_polar or is_like_utm or (is_sphere and name in _ON_A_SPHERE),
-            f"{name} is not computed",
-        )
+    name = attributes.get("grid_mapping_name", "")
+    wkt = attributes.get("crs_wkt", attributes.get("spatial_ref", ""))
     metres = {"km": 1000, "rad": attributes.get("perspective_point_height")}
     points = np.meshgrid(*(decode(axis) * metres.get(axis.text("units"), 1) for axis in (x, y)))
+    if "PROJC" in wkt and name != "geostationary":
+        crs = pyproj.CRS(wkt)
+    else:
+        unused = {"crs_wkt", "spatial_ref", "inverse_flattening" if "semi_minor_axis" in attributes else None}
+        crs = pyproj.CRS.from_cf(
+            {key: np.asarray(value).tolist() for key, value in attributes.items() if key not in unused}
+        )
+        _require_enough(name, attributes, crs.ellipsoid)
     true = crs.source_crs if name == _ROTATED else crs.geodetic_crs
-    return pyproj.Transformer.from_crs(crs, true, always_xy=True).transform(*points)
+    transformer = pyproj.Transformer.from_crs(crs, true, always_xy=True)
+    longitudes, latitudes = transformer.transform(*points)
+    with np.errstate(invalid="ignore"):
+        back_x, back_y = transformer.transform(longitudes, latitudes, direction="INVERSE")
+        half = np.ptp(points[0]) / max(1, points[0].shape[1] - 1) / 2
+        is_nowhere_else = (back_x < points[0].min() - half) | (back_x > points[0].max() + half)
+        is_same_x = (abs(back_x - points[0]) <= 10) | (is_nowhere_else & (name in _CYLINDERS))
+        is_on_earth = abs(points[1]) <= 90 if name == _ROTATED else is_same_x & (abs(back_y - points[1]) <= 10)
+    return longitudes, np.where(is_on_earth, latitudes, np.nan)
+
+
+def _require_enough(name: str, attributes: dict[str, Any], earth: Any) -> None:
+    """Refuses a mapping without WKT whose attributes leave its positions in doubt."""
+    if name == _ROTATED:
+        require(abs(attributes["grid_north_pole_latitude"]) < 90, "programs differ on such a pole")
+        return
+    require({"earth_radius", "semi_major_axis"} & set(attributes), "the mapping gives no figure of the Earth")
+    is_scaled = attributes.get("scale_factor_at_projection_origin", 1) != 1
+    may_be_scaled = name.endswith(("stereographic", "geostationary")) or name in _CYLINDERS
+    require(may_be_scaled or not is_scaled, f"{name} is not computed to scale")
+    axes = earth.semi_major_metre, earth.semi_minor_metre
+    is_like_utm = axes[0] == axes[1] or np.allclose(axes, (6378137, 6356752.314), rtol=0, atol=0.5)
+    require(name in _COMPUTED or (name == "transverse_mercator" and is_like_utm), f"{name} is not computed")

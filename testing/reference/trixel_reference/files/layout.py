@@ -48,7 +48,7 @@ class Hints:
     marks: str = ""
     round_times: str = "none"
     positions: str | None = None  # the sample file settles this and the next, if the user does not
-    repeated: list[tuple[int, int]] | str | None = None
+    repeated: np.ndarray | str | None = None  # whether each cell stays, or "none"
 
     @property
     def dated_by_attributes(self):
@@ -121,10 +121,10 @@ class _Layout:
         latitude, longitude = self._positions(_decode_axis if grid else decode)
         placed = np.isfinite(latitude) & np.isfinite(longitude)
         values = self._values()
-        if not grid and len(self.cell_dimensions) == 2 and self.hints.repeated != "none":
+        if not grid and self.cell_dimensions and not isinstance(self.hints.repeated, str):
             shape = [self.sizes[name] for name in self.cell_dimensions]
             layers = [np.moveaxis(each, 1, 0).reshape(len(placed), -1) for each in values.values()]
-            self.hints.repeated, placed = without_repeats(
+            self.hints.repeated = placed = without_repeats(
                 np.column_stack([latitude, longitude, *layers]), placed.reshape(shape), self.hints.repeated
             )
         # A rectilinear grid's cells are put in its own order, whatever the file's.

@@ -1,4 +1,4 @@
-"""Positions that a grid's file repeats: at every step, or in its outer rows and columns."""
+"""Positions that a grid's file repeats: at every step, or in several cells."""
 
 from dataclasses import replace
 
@@ -6,8 +6,6 @@ import numpy as np
 
 from ..errors import require
 from .stored import Stored
-
-Line = tuple[int, int]  # an axis, and an index along it
 
 
 def at_first_step(position: Stored, steps: list[str]) -> Stored | None:
@@ -23,19 +21,23 @@ def at_first_step(position: Stored, steps: list[str]) -> Stored | None:
     return replace(position, dimensions=dimensions, load=lambda: first)
 
 
-def without_repeats(cells: np.ndarray, placed: np.ndarray, given: list[Line] | None) -> tuple[list[Line], np.ndarray]:
-    """The lines that go, and whether each cell stays. `cells` has a row for each: its position, then its values."""
+def without_repeats(cells: np.ndarray, placed: np.ndarray, given: np.ndarray | None) -> np.ndarray:
+    """Whether each cell stays. `cells` has a row for each: its position, then its values. `given` is the sample's."""
     contents = [cell.tobytes() for cell in np.where(np.isnan(cells), np.inf, cells + 0.0)]
 
     def distinct(kept: np.ndarray) -> set[bytes]:
         return {contents[cell] for cell in np.flatnonzero(kept)}
 
-    outer = [(axis, index) for index in (-1, 0, -2, 1) for axis in (0, 1)] if min(placed.shape) >= 4 else []
-    everything, gone = distinct(placed), []
-    for axis, index in outer if given is None else given:
-        fewer = placed.copy()
-        np.moveaxis(fewer, axis, 0)[index] = False
-        if fewer.sum() < placed.sum() and distinct(fewer) == everything:
-            placed, gone = fewer, [*gone, (axis, index)]
-    require(given is None or gone == given, "its outer rows or columns have cells of their own")
-    return gone, placed.ravel()
+    everything = distinct(placed)
+    if given is not None:
+        require(given.size == placed.size, "it has another grid")
+        require(distinct(given & placed.ravel()) == everything, "the cells that were repeats have values of their own")
+        return given & placed.ravel()
+    if placed.ndim == 2 and min(placed.shape) >= 4:
+        for axis, index in [(axis, index) for index in (-1, 0, -2, 1) for axis in (0, 1)]:
+            fewer = placed.copy()
+            np.moveaxis(fewer, axis, 0)[index] = False
+            if distinct(fewer) == everything:
+                placed = fewer
+    first_of_each = {contents[cell]: cell for cell in np.flatnonzero(placed)[::-1]}
+    return np.isin(np.arange(placed.size), list(first_of_each.values()))

@@ -4,7 +4,7 @@ Such a dataset is written to a file for the command, whose reader alone knows th
 """
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,6 +17,8 @@ from trixel.ingest.positions import Positions
 
 # Those of a reading that change cells, each with the choices that do not.
 _CHOICES = {"packing": "usual", "round_times": "none", "leap_seconds": "ignored", "stamps": "as-given"}
+_CHOICES |= {"repeated": "none"}
+_STEPS_COMPARED = 8
 _DEGREES = r"(decimal[ _])?(deg(rees?)?|°)?[ _]?({0}|{0[0]})?|1|none"
 # Attributes are compared by their letters alone.
 _OTHER_NAMES = re.compile(r"units?|valid(range|min|max)|unsigned|signedness|calendar(type)?|monthlengths")
@@ -63,6 +65,7 @@ def check_layout(data: xr.Dataset, reading: Mapping[str, Any]) -> None:
             raise Unusual(f"'{name}' makes it a ragged array")
         is_projection = each.attrs.get("grid_mapping_name", "latitude_longitude") != "latitude_longitude"
         is_projection = is_projection or bool(_ROTATION_IN_WKT.search(_wkt_of(each.attrs)))
+        is_projection = is_projection or ("grid_mapping_name" not in each.attrs and "PROJC" in _wkt_of(each.attrs))
         if (is_projection and not has_own_positions) or each.attrs.get("longitude_of_prime_meridian", 0):
             raise Unusual(f"its positions depend on the grid mapping '{name}'")
         if not is_projection and _may_have_other_datum(each.attrs):
@@ -93,6 +96,23 @@ def check_meaning(positions: Positions, names: list[str], totals: Mapping[str, s
         for name in (each for each in names if each in positions.data and totals.get(each) != "running"):
             if "sum" in str(positions.data[name].attrs.get("cell_methods")).lower():
                 raise Unusual(f"'{name}' has sums over different lengths of time")
+
+
+def check_repeats(positions: Positions, names: list[str]) -> None:
+    """For the data that a dataset is created from. An ocean model's wrap and fold would count twice."""
+    if not positions.schema.HasField("curvilinear") or not positions.space:
+        return
+    places = (positions.per_cell["latitudes"].astype(np.int64) << 32) + positions.per_cell["longitudes"]
+    _, place_of, counts = np.unique(places.ravel(), return_inverse=True, return_counts=True)
+    if not (shared := np.flatnonzero(counts[place_of] > 1)).size:
+        return
+    indices = np.unravel_index(shared, places.shape)
+    chosen: dict[Hashable, Any] = dict.fromkeys(positions.dimensions, slice(_STEPS_COMPARED))
+    chosen |= {name: xr.Variable("/cell", each) for name, each in zip(positions.space, indices, strict=True)}
+    values = (positions.data[name].variable[chosen].transpose("/cell", ...).values for name in names)
+    cells = np.column_stack([place_of[shared], *(each.reshape(shared.size, -1) for each in values)])
+    if len(np.unique(np.where(np.isfinite(cells), cells, np.inf), axis=0)) < shared.size:
+        raise Unusual("some of its cells only repeat others' positions and values")
 
 
 def _traits(positions: Positions, names: list[str]) -> Iterator[str]:

@@ -102,6 +102,7 @@ def _read(
     for doubt in doubts if is_asked else ():
         raise conventions.Unusual(doubt)
     if known is None:
+        conventions.check_repeats(positions, names)
         # Refused values must not leave an empty dataset behind.
         cells.check_ranges()
         if inspected := as_file.raise_doubts(positions, {**options, "variables": names}):

@@ -59,7 +59,7 @@ def may_be_in_doubt(array: xr.DataArray) -> bool:
 
 
 def check_doubts(array: xr.DataArray, values: NDArray[Any]) -> None:
-    """Refuses these, which are some of its values, if some may be no measurements. The class DoubtfulMarks has the rules."""
+    """Refuses these values of it if some may be no measurements, by the rules of the class DoubtfulMarks."""
     if not may_be_in_doubt(array):
         return
     values = values[np.isfinite(values)]
@@ -67,14 +67,14 @@ def check_doubts(array: xr.DataArray, values: NDArray[Any]) -> None:
     flags = [abs(values - flag) <= max(reach, abs(flag) * _FLOAT32.eps) for flag in _flags(array)]
     if (is_flag := np.any(flags, axis=0)).any() and not is_flag.all():
         raise unfit(
-            f"'{array.name}' has flag_values, such as {values[is_flag][0]:g}, among its measurements. If those cells are"
-            " missing, mask them with where(); if not, remove that attribute"
+            f"'{array.name}' has flag_values, such as {values[is_flag][0]:g}, among its measurements. If those cells"
+            " are missing, mask them with where(); if not, remove that attribute"
         )
     for mark in _unpacked_marks(array):
         if (abs(values - mark) <= reach).any() and not values.min() < mark - reach < mark + reach < values.max():
             raise unfit(
-                f"some cells of '{array.name}' unpack to its missing_value, {mark:g}. If they are missing, mask them with"
-                " where(); if not, remove that from its encoding"
+                f"some cells of '{array.name}' unpack to its missing_value, {mark:g}. If they are missing, mask them"
+                " with where(); if not, remove that from its encoding"
             )
 
 

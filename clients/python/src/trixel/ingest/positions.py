@@ -85,8 +85,6 @@ class Positions:
         pairs = np.stack([self.per_cell["latitudes"], self.per_cell["longitudes"]], axis=-1).astype(">i4")
         if (pairs[..., 0] == _DROPPED).any():
             raise unfit("some cells of its grid have no position")
-        if _has_repeated_edge(np.ascontiguousarray(pairs).view(np.int64)[..., 0]):
-            raise unfit("an outer row or column only repeats other positions. Leave it out, or ingest the file")
         grid = self.schema.curvilinear
         grid.rows, grid.columns = self.rows_and_columns
         grid.positions_sha256 = hashlib.sha256(pairs.tobytes()).hexdigest()
@@ -199,8 +197,8 @@ def _millis(dates: xr.DataArray) -> Integers:
         return np.asarray(whole.astype(np.int64) + (values - whole >= np.timedelta64(500, "us")))
     # The dates of the other calendars stand for the same dates of the standard one.
     own = getattr(values.flat[0], "calendar", "")
-    if own == "julian" and not 1900 < values.min().year <= values.max().year < 2100:
-        raise unfit("Julian dates are taken only from 1901 to 2099")
+    if own == "julian" and ((values.min().year, values.min().month) < (1900, 3) or values.max().year > 2099):
+        raise unfit("Julian dates are taken only from March 1900 to 2099")
     calendar = own if own in _OWN_CALENDARS else times.STANDARD
     return np.array([times.period_of(date, calendar)[0] for date in values.flat], np.int64).reshape(values.shape)
 
@@ -217,10 +215,3 @@ def _axis(axis: xr.DataArray) -> Integers:
     if not np.isfinite(degrees).all():
         raise unfit(f"its axis '{axis.name}' has missing values")
     return np.asarray(np.rint(degrees * MICRO), np.int64)
-
-
-def _has_repeated_edge(places: Integers) -> bool:
-    """As an ocean model's wrap and fold are. They would count twice."""
-    if places.ndim != 2 or min(places.shape) < 4:
-        return False
-    return any(np.isin(each[0], each[1:]).all() for each in (places, places[::-1], places.T, places.T[::-1]))

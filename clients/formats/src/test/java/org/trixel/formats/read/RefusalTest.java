@@ -31,7 +31,7 @@ class RefusalTest {
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             refused-cdf5.nc          | nccopy
             refused-months.nc        | 'months' has no fixed length
-            refused-julian.nc        | epoch after 1900
+            refused-julian.nc        | from March 1900
             refused-track-time.nc    | has the units 'seconds'
             refused-gap.nc           | time is missing for some step
             refused-past-pole.nc     | beyond a pole

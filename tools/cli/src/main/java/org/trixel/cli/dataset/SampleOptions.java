@@ -32,7 +32,7 @@ final class SampleOptions {
     @Option(
             names = "--repeated",
             paramLabel = "none",
-            description = "Keep the outer rows and columns that repeat other cells.")
+            description = "Keep the cells that repeat others' positions and values.")
     Optional<String> repeated = Optional.empty();
 
     @Option(

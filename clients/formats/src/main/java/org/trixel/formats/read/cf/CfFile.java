@@ -159,13 +159,13 @@ public final class CfFile {
                     .settle(chosen, Optional.of(toCheck).filter(_ -> isSample), draft);
         }
         var everyPosition = new PositionReader(
-                frame, granuleTime, layout.plane(), RepeatedEdges.NONE, draft.settled(), asks, cache);
+                frame, granuleTime, layout.plane(), RepeatedCells.NONE, draft.settled(), asks, cache);
         if (isSample && inFile.isGranule()) {
             everyPosition.checkRanges();
         }
-        RepeatedEdges repeated = layout.isCurvilinear()
+        RepeatedCells repeated = layout.isCurvilinear()
                 ? RepeatFinder.settle(everyPosition, toCheck, isSample, draft)
-                : RepeatedEdges.NONE;
+                : RepeatedCells.NONE;
         positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, draft.settled(), asks, cache);
         layers = valuesBy.apply(draft.settled());
 
@@ -197,6 +197,9 @@ public final class CfFile {
             held = constants.settle(schema.variables(), !fileUnits.isGranule(), draft);
         } else {
             fixed.checkUnmoved(schema.geometry(), dataset.get().geometry(), granule);
+            if (joinsFormerDataset) {
+                FormerReadings.checkGrid(schema.geometry(), dataset.get().geometry(), positions);
+            }
             sources.check(draft);
             held = constants.check(dataset.get(), draft);
         }

@@ -26,6 +26,9 @@ enum FileCalendar {
     private static final TimeRange AGREEING =
             new TimeRange(Calendar.STANDARD.startOf(1900, 3, 1), Calendar.STANDARD.startOf(2100, 1, 1));
 
+    /** How much later a Julian date of those years comes than the same Gregorian one. */
+    private static final long JULIAN_LAG_MILLIS = 13 * Calendar.DAY_MILLIS;
+
     private final Calendar kept;
 
     FileCalendar(Calendar kept) {
@@ -54,11 +57,14 @@ enum FileCalendar {
 
     /** Milliseconds on this calendar's own evenly running scale, or empty if it has no such date. */
     OptionalLong startOf(int year, int month, int day) {
-        if (this == JULIAN && (year <= 1900 || year > 2099)) {
-            throw outsideJulianYears();
+        if (this == JULIAN) {
+            return instantOfJulian(year, month, day).stream()
+                    .map(instant -> instant - JULIAN_LAG_MILLIS)
+                    .findAny();
         }
-        if (this == STANDARD && year * 10_000L + month * 100L + day < 1582_10_15) {
-            return beforeReform(year, month, day);
+        long date = year * 10_000L + month * 100L + day;
+        if (this == STANDARD && date < 1582_10_15) {
+            return date > 1582_10_04 ? OptionalLong.empty() : instantOfJulian(year, month, day);
         }
         if (!kept.has(this == NOLEAP ? COMMON_YEAR : year, month, day)) {
             return OptionalLong.empty();
@@ -85,11 +91,9 @@ enum FileCalendar {
     /**
      * Julian dates repeat every four years, which have 1,461 days. 1 January of the year 4 was Gregorian 0003-12-30.
      */
-    private static OptionalLong beforeReform(int year, int month, int day) {
+    private static OptionalLong instantOfJulian(int year, int month, int day) {
         int likeYear = 4 + Math.floorMod(year, 4);
-        if (year < 1
-                || year * 10_000 + month * 100 + day > 1582_10_04
-                || !Calendar.STANDARD.has(likeYear, month, day)) {
+        if (year < 1 || !Calendar.STANDARD.has(likeYear, month, day)) {
             return OptionalLong.empty();
         }
         long days = (year - likeYear) / 4 * 1461L - 2;
@@ -97,7 +101,7 @@ enum FileCalendar {
     }
 
     private static UnreadableFile outsideJulianYears() {
-        return new UnreadableFile("the julian calendar is read only with an epoch after 1900 and dates up to 2099."
+        return new UnreadableFile("the julian calendar is read only for dates from March 1900 to 2099."
                 + " Convert the times to the standard calendar");
     }
 }

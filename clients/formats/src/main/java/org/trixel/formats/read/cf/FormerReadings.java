@@ -1,11 +1,16 @@
 package org.trixel.formats.read.cf;
 
+import com.google.common.primitives.Ints;
+import java.io.IOException;
 import java.util.List;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.dataset.Geometry;
 
 /** Keeps a file that an earlier release misread out of that release's datasets, whose cells may have been misread so. */
 final class FormerReadings {
@@ -31,6 +36,23 @@ final class FormerReadings {
             variables.stream()
                     .filter(variable -> DoubtfulMarks.areMissing(variable, draft.settled()))
                     .forEach(variable -> draft.ask(refusal(variable, "took the cells that --marks hides for values")));
+        }
+    }
+
+    /** The node would only say that the grid is another. */
+    static void checkGrid(Geometry found, Geometry wanted, PositionReader positions) throws IOException {
+        if (found instanceof Geometry.CurvilinearGrid own
+                && wanted instanceof Geometry.CurvilinearGrid stored
+                && own.rows() == stored.rows()
+                && own.columns() == stored.columns()
+                && !own.equals(stored)) {
+            positions.forEachBand(band -> {
+                if (Ints.contains(band.latitudes(), CellPositions.DROPPED)) {
+                    throw new UnreadableFile(
+                            "it has other positions than the dataset's grid. That is from an earlier release, which kept"
+                                    + " some pixels that lie off the Earth. If this is the same map, create the dataset again");
+                }
+            });
         }
     }
 

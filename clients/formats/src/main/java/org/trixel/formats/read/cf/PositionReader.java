@@ -21,7 +21,7 @@ import org.trixel.model.error.TrixelException;
 
 /**
  * Reads each cell's position in a curvilinear grid or a swath, in microdegrees, and each cell's time in a swath. A cell
- * without a valid position or time is marked as dropped, and so is one of the {@link RepeatedEdges}.
+ * without a valid position or time is marked as dropped, and so is one of the {@link RepeatedCells}.
  */
 final class PositionReader {
     static final int BAND_CELLS = 1 << 19;
@@ -37,7 +37,7 @@ final class PositionReader {
     private final List<CoordinateReader> timeReaders;
     private final boolean hasRanges;
     private final OptionalLong granuleTime;
-    private final RepeatedEdges repeated;
+    private final RepeatedCells repeated;
     private final long timeStep;
 
     /** @param granuleTime that of every cell, if this is a swath whose frame has no times for them
@@ -46,7 +46,7 @@ final class PositionReader {
             CoordinateFrame frame,
             OptionalLong granuleTime,
             ArrayPlane plane,
-            RepeatedEdges repeated,
+            RepeatedCells repeated,
             Reading reading,
             boolean asks,
             ChunkCache cache) {
@@ -80,7 +80,7 @@ final class PositionReader {
         LayerValues north = northward.values();
         LayerValues east = eastward.values();
         var positions = new CellPositions(new int[north.length()], new int[north.length()], times(firstRow, rowCount));
-        boolean hasRepeats = !repeated.lines().isEmpty();
+        boolean hasRepeats = !repeated.isEmpty();
         boolean isTimed = timeCoordinates.isPresent() || granuleTime.isPresent();
         for (int cell = 0; cell < north.length(); cell++) {
             double latitude = north.value(cell);

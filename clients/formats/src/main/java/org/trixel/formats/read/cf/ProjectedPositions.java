@@ -15,7 +15,6 @@ import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.projection.GridMapping;
-import org.trixel.formats.read.projection.InverseProjection;
 import org.trixel.formats.read.projection.ProjectedChunks;
 import org.trixel.formats.read.python.DatumShift;
 import org.trixel.model.cells.LayerValues;
@@ -163,15 +162,13 @@ final class ProjectedPositions {
 
     /** Returns the attributes that a variable on that grid gains. */
     private ArrayAttributes addPositions(FileArray mappingArray, FileArray x, FileArray y) throws IOException {
-        var mapping = new GridMapping(mappingArray.attributes());
-        InverseProjection projection = mapping.projection();
-        double[] eastings = mapping.eastings(valuesOf(x), x.attributes().text("units"));
-        double[] northings = mapping.northings(valuesOf(y), y.attributes().text("units"));
-        Optional<DatumShift> shift = mapping.shift().filter(datum -> {
-            var middle = projection.positionOf(eastings[eastings.length / 2], northings[northings.length / 2]);
-            return datum.mattersAt(middle.latitude(), middle.longitude());
-        });
-        var chunks = new ProjectedChunks(projection, shift, eastings, northings);
+        GridMapping.Placement placement = new GridMapping(mappingArray.attributes()).place(axisOf(x), axisOf(y));
+        int columns = x.shape()[0];
+        double[] middleRow = placement.rows().positionsIn(y.shape()[0] / 2);
+        int middle = columns / 2 * 2;
+        Optional<DatumShift> shift =
+                placement.shift().filter(datum -> datum.mattersAt(middleRow[middle], middleRow[middle + 1]));
+        var chunks = new ProjectedChunks(placement.rows(), shift, columns);
         List<ArrayDimension> dimensions =
                 List.of(y.dimensions().getFirst(), x.dimensions().getFirst());
         String prefix = mappingArray.name() + (coordinatesByGrid.isEmpty() ? "" : coordinatesByGrid.size() + 1);
@@ -190,12 +187,14 @@ final class ProjectedPositions {
         return "/" + added.getLast().name();
     }
 
-    private double[] valuesOf(FileArray axis) throws IOException {
+    private GridMapping.Axis axisOf(FileArray axis) throws IOException {
         if (axis.shape()[0] > MAX_AXIS_LENGTH) {
             throw new UnreadableFile(
                     "%s has %d values, which is too many. Split the grid", axis.path(), axis.shape()[0]);
         }
         LayerValues values = PlaneReader.readAll(axis, ArrayPlane.oneColumn(axis.dimensions()), cache);
-        return IntStream.range(0, values.length()).mapToDouble(values::value).toArray();
+        return new GridMapping.Axis(
+                IntStream.range(0, values.length()).mapToDouble(values::value).toArray(),
+                axis.attributes().text("units"));
     }
 }

@@ -1,19 +1,22 @@
 package org.trixel.formats.read.cf;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashSet;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
-import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.LayerValues;
 
 /**
- * Finds a sample file's {@link RepeatedEdges}, and checks that a later file repeats the same ones. Each cell that shares
- * a position with an outer one gets a 64-bit fingerprint of its position and all its values.
+ * Finds a sample file's {@link RepeatedCells}, and checks that a later file repeats the same ones. Each outer cell, and
+ * each that may share its position, gets a 64-bit fingerprint of its position and all its values.
  */
 final class RepeatFinder {
     /** Of a sample file, which may be a whole archive. An ingest compares every value. */
@@ -25,89 +28,114 @@ final class RepeatFinder {
     /** Row-major indices, rising. */
     private final long[] cells;
 
+    private final long[] places;
     private final long[] fingerprints;
 
     private RepeatFinder(PositionReader positions, LayerReaders values) throws IOException {
         this.values = values;
         columns = values.plane().columns();
         int rows = values.plane().rows();
-        var outer = new HashSet<Long>();
-        forEachPlace(positions, (cell, place) -> {
-            if (isOuter(cell / columns, rows) || isOuter(cell % columns, columns)) {
-                outer.add(place);
-            }
-        });
+        boolean hasEdges = !RepeatedEdges.candidatesOf(values.plane()).isEmpty();
+        LongPredicate mayBeShared = SharedPlaces.of(positions, (long) rows * columns);
         LongStream.Builder indices = LongStream.builder();
-        LongStream.Builder places = LongStream.builder();
-        forEachPlace(positions, (cell, place) -> {
-            if (outer.contains(place)) {
+        LongStream.Builder found = LongStream.builder();
+        SharedPlaces.forEachPlace(positions, (cell, place) -> {
+            if (mayBeShared.test(place)
+                    || (hasEdges && (isOuter(cell / columns, rows) || isOuter(cell % columns, columns)))) {
                 indices.add(cell);
-                places.add(place);
+                found.add(place);
             }
         });
         cells = indices.build().toArray();
-        fingerprints = places.build().toArray();
+        places = found.build().toArray();
+        fingerprints = places.clone();
     }
 
-    static RepeatedEdges settle(PositionReader positions, LayerReaders values, boolean isSample, ReadingDraft draft)
+    static RepeatedCells settle(PositionReader positions, LayerReaders values, boolean isSample, ReadingDraft draft)
             throws IOException {
         if (isSample && !draft.settled().has(ReadingKey.REPEATED)) {
-            RepeatedEdges found = find(positions, values);
-            draft.settle(ReadingKey.REPEATED, found.describe());
-            return found;
+            return new RepeatFinder(positions, values).find(draft);
         }
-        RepeatedEdges given = RepeatedEdges.of(draft.settled(), values.plane());
-        check(given, positions, values);
+        RepeatedEdges edges = RepeatedEdges.of(draft.settled(), values.plane());
+        Optional<String> others = draft.settled().items(ReadingKey.REPEATED).stream()
+                .filter(OtherRepeats::isItem)
+                .findFirst();
+        return edges.lines().isEmpty() && others.isEmpty()
+                ? RepeatedCells.NONE
+                : new RepeatFinder(positions, values).check(edges, others);
+    }
+
+    private RepeatedCells find(ReadingDraft draft) throws IOException {
+        // Most grids repeat no position, and then no value need be read.
+        if (laterAmong(places, RepeatedEdges.NONE).isEmpty()) {
+            return RepeatedCells.NONE;
+        }
+        double all = (double) values.units() * values.count() * values.plane().rows() * columns;
+        addValues((int) Math.min(values.units(), Math.ceil(all / MAX_VALUES_SAMPLED)));
+        RepeatedEdges edges = repeatedEdges();
+        BitSet later = laterAmong(places, edges);
+        BitSet going = laterAmong(fingerprints, edges);
+        int[] indices = later.stream().toArray();
+        var staying = new BitSet();
+        IntStream.range(0, indices.length).filter(at -> !going.get(indices[at])).forEach(staying::set);
+        List<String> items = Stream.concat(
+                        edges.lines().stream().map(String::valueOf),
+                        OtherRepeats.itemFor(cellsAt(later), staying).stream())
+                .toList();
+        draft.settle(ReadingKey.REPEATED, String.join(",", items));
+        return new RepeatedCells(edges, cellsAt(going));
+    }
+
+    private RepeatedCells check(RepeatedEdges edges, Optional<String> others) throws IOException {
+        var given = new RepeatedCells(
+                edges,
+                others.map(item -> OtherRepeats.among(cellsAt(laterAmong(places, edges)), item))
+                        .orElseGet(() -> new long[0]));
+        addValues(1);
+        if (!losesNothingWithout(cell -> given.hold(cell, columns))) {
+            throw new UnreadableFile(
+                    "the reading drops %s for repeating other cells, but this file has positions or values of its own"
+                            + " there. Create a dataset for it with `--repeated none`",
+                    others.isEmpty() ? "'" + edges.describe() + "'" : "some cells");
+        }
         return given;
     }
 
-    private static RepeatedEdges find(PositionReader positions, LayerReaders values) throws IOException {
-        ArrayPlane plane = values.plane();
-        if (RepeatedEdges.candidatesOf(plane).isEmpty()) {
-            return RepeatedEdges.NONE;
-        }
-        var finder = new RepeatFinder(positions, values);
-        // Most grids repeat no position, and then no value need be read.
-        if (finder.repeatedSoFar().lines().isEmpty()) {
-            return RepeatedEdges.NONE;
-        }
-        double all = (double) values.units() * values.count() * plane.rows() * plane.columns();
-        finder.addValues((int) Math.min(values.units(), Math.ceil(all / MAX_VALUES_SAMPLED)));
-        return finder.repeatedSoFar();
-    }
-
-    private static void check(RepeatedEdges edges, PositionReader positions, LayerReaders values) throws IOException {
-        if (edges.lines().isEmpty()) {
-            return;
-        }
-        var finder = new RepeatFinder(positions, values);
-        finder.addValues(1);
-        if (!finder.losesNothingWithout(edges)) {
-            throw new UnreadableFile(
-                    "the reading drops '%s' for repeating other cells, but this file has positions or values of its own"
-                            + " there. Create a dataset for it with `--repeated none`",
-                    edges.describe());
-        }
-    }
-
-    private RepeatedEdges repeatedSoFar() {
+    private RepeatedEdges repeatedEdges() {
         RepeatedEdges edges = RepeatedEdges.NONE;
         for (RepeatedEdges.Line line : RepeatedEdges.candidatesOf(values.plane())) {
+            RepeatedEdges more = edges.plus(line);
             if (LongStream.of(cells).anyMatch(cell -> line.holds(cell, columns))
-                    && losesNothingWithout(edges.plus(line))) {
-                edges = edges.plus(line);
+                    && losesNothingWithout(cell -> more.hold(cell, columns))) {
+                edges = more;
             }
         }
         return edges;
     }
 
-    private boolean losesNothingWithout(RepeatedEdges edges) {
+    /** Of the cells outside the edges, the indices here of those whose key an earlier one has. */
+    private BitSet laterAmong(long[] keys, RepeatedEdges edges) {
+        var met = new HashSet<Long>();
+        var later = new BitSet();
+        for (int index = 0; index < cells.length; index++) {
+            if (!edges.hold(cells[index], columns) && !met.add(keys[index])) {
+                later.set(index);
+            }
+        }
+        return later;
+    }
+
+    private long[] cellsAt(BitSet indices) {
+        return indices.stream().mapToLong(index -> cells[index]).toArray();
+    }
+
+    private boolean losesNothingWithout(LongPredicate goes) {
         var lost = new HashSet<Long>();
         IntStream.range(0, cells.length)
-                .filter(index -> edges.hold(cells[index], columns))
+                .filter(index -> goes.test(cells[index]))
                 .forEach(index -> lost.add(fingerprints[index]));
         IntStream.range(0, cells.length)
-                .filter(index -> !edges.hold(cells[index], columns))
+                .filter(index -> !goes.test(cells[index]))
                 .forEach(index -> lost.remove(fingerprints[index]));
         return lost.isEmpty();
     }
@@ -126,42 +154,14 @@ final class RepeatFinder {
                     for (; index < cells.length && cells[index] < first + band.length(); index++) {
                         // Adding zero makes the two zeros alike.
                         double value = band.value((int) (cells[index] - first)) + 0.0;
-                        fingerprints[index] = mix(fingerprints[index] ^ Double.doubleToLongBits(value));
+                        fingerprints[index] = SharedPlaces.mix(fingerprints[index] ^ Double.doubleToLongBits(value));
                     }
                 }
             }
         }
     }
 
-    private interface PlaceAction {
-        void accept(long cell, long place);
-    }
-
-    /** Passes over cells without a position. */
-    private static void forEachPlace(PositionReader positions, PlaceAction action) throws IOException {
-        var next = new AtomicLong();
-        positions.forEachBand(band -> {
-            long first = next.getAndAdd(band.latitudes().length);
-            for (int cell = 0; cell < band.latitudes().length; cell++) {
-                if (band.latitudes()[cell] != CellPositions.DROPPED) {
-                    action.accept(
-                            first + cell,
-                            mix(((long) band.latitudes()[cell] << Integer.SIZE) + band.longitudes()[cell]));
-                }
-            }
-        });
-    }
-
     private static boolean isOuter(long index, int length) {
         return index < 2 || index >= length - 2;
-    }
-
-    /** A bijection in which every bit affects all others. */
-    private static long mix(long bits) {
-        long mixed = bits;
-        for (int round = 0; round < 3; round++) {
-            mixed = (mixed ^ (mixed >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L + 1;
-        }
-        return mixed;
     }
 }

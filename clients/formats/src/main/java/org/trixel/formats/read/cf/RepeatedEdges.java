@@ -47,6 +47,7 @@ record RepeatedEdges(List<Line> lines) {
             return NONE;
         }
         return new RepeatedEdges(reading.items(ReadingKey.REPEATED).stream()
+                .filter(item -> !OtherRepeats.isItem(item))
                 .map(item -> candidatesOf(plane).stream()
                         .filter(line -> line.toString().equals(item))
                         .findFirst()

@@ -12,11 +12,10 @@ import org.locationtech.proj4j.proj.ExtendedTransverseMercatorProjection;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.python.DatumShift;
+import org.trixel.formats.read.python.ProjRows;
 import ucar.unidata.geoloc.Earth;
-import ucar.unidata.geoloc.LatLonPoint;
 import ucar.unidata.geoloc.LatLonPointImpl;
 import ucar.unidata.geoloc.ProjectionImpl;
-import ucar.unidata.geoloc.ProjectionPointImpl;
 import ucar.unidata.geoloc.projection.AlbersEqualArea;
 import ucar.unidata.geoloc.projection.LambertAzimuthalEqualArea;
 import ucar.unidata.geoloc.projection.LambertConformal;
@@ -30,9 +29,9 @@ import ucar.unidata.geoloc.projection.proj4.StereographicAzimuthalProjection;
 import ucar.unidata.geoloc.projection.sat.GEOSTransform;
 
 /**
- * Turns the attributes of a CF grid mapping into an {@link InverseProjection}, by way of netCDF-Java and Proj4J.
- * Only projections that agree with PROJ to well within a microdegree are accepted. The library's own parser of the
- * attributes is not used, since it assumes a figure of the Earth where the file gives none.
+ * Turns the attributes of a CF grid mapping into {@link GridRows}. netCDF-Java and Proj4J compute the projections in
+ * which they agree with PROJ to well within a microdegree, and PROJ itself the others. No library's parser of the
+ * attributes is used, since those assume a figure of the Earth or an origin where the file gives none.
  */
 public final class GridMapping {
     private static final double METRES_IN_KM = 1000;
@@ -42,6 +41,8 @@ public final class GridMapping {
     private static final String SINUSOIDAL = "sinusoidal";
     private static final String SCALE = "scale_factor_at_projection_origin";
     private static final Pattern ROTATION_IN_WKT = Pattern.compile("(?i)ob_tran|pole rotation");
+    private static final Pattern PROJECTED_WKT = Pattern.compile("PROJCR?S");
+    private static final Pattern FEET = Pattern.compile("(?i).*(foot|feet).*|(us.?)?ft|0\\.3048\\d* ?m.*");
     private static final Pattern GEOGRAPHIC_WKT = Pattern.compile("(?s)(?!.*PROJCR?S).*GEO[GD]CR?S");
 
     private final ArrayAttributes attributes;
@@ -70,12 +71,93 @@ public final class GridMapping {
         return name.equals("latitude_longitude");
     }
 
+    /** An axis as the file has it. */
+    public record Axis(double[] values, String units) {}
+
+    /** @param shift that which the positions may still need */
+    public record Placement(GridRows rows, Optional<DatumShift> shift) {}
+
+    public Placement place(Axis x, Axis y) throws IOException {
+        if (!Stream.of(x, y).allMatch(axis -> axis.values().length > 0)) {
+            throw unsupported("has an empty axis");
+        }
+        GridRows rows;
+        try {
+            rows = new JavaRows(projection(), convert(x, "false_easting"), convert(y, "false_northing"));
+        } catch (UnreadableFile beyondJava) {
+            String wkt = DatumShift.wktOf(attributes);
+            if (PROJECTED_WKT.matcher(wkt).find() && !isRotated() && !isGeographic() && !name.equals(GEOSTATIONARY)) {
+                boolean areInFeet =
+                        FEET.matcher(x.units()).matches() && x.units().equals(y.units());
+                var byWkt = areInFeet
+                        ? new ProjRows(wkt, true, x.values(), y.values())
+                        : new ProjRows(wkt, false, inMetres(x), inMetres(y));
+                return new Placement(byWkt::positionsIn, Optional.empty());
+            }
+            rows = new ProjRows(projString(x, y).orElseThrow(() -> beyondJava), false, inMetres(x), inMetres(y))
+                    ::positionsIn;
+        }
+        return new Placement(rows, shift());
+    }
+
+    /** Empty if the attributes do not say enough, or CF's names for them do not. */
+    private Optional<String> projString(Axis x, Axis y) throws IOException {
+        String projection = switch (name) {
+            case "lambert_azimuthal_equal_area" -> unscaled("laea +lat_0=" + originLatitude());
+            case "azimuthal_equidistant" -> unscaled("aeqd +lat_0=" + originLatitude());
+            case "orthographic" -> unscaled("ortho +lat_0=" + originLatitude());
+            case SINUSOIDAL -> unscaled("sinu");
+            case "lambert_cylindrical_equal_area" -> "cea" + scaleOfCylinder();
+            case "mercator" -> "merc" + scaleOfCylinder();
+            case "stereographic" ->
+                attributes.has("standard_parallel")
+                        ? ""
+                        : "stere +lat_0=%s +k_0=%s".formatted(originLatitude(), required(SCALE));
+            case "lambert_conformal_conic" ->
+                unscaled("lcc +lat_0=%s +lat_1=%s +lat_2=%s".formatted(originLatitude(), parallel(0), parallel(1)));
+            // A survey's ellipsoid says nothing of its datum.
+            case "transverse_mercator" ->
+                isSphere() || shift().isPresent()
+                        ? "tmerc +lat_0=%s +k_0=%s"
+                                .formatted(originLatitude(), required("scale_factor_at_central_meridian"))
+                        : "";
+            default -> "";
+        };
+        if (projection.isEmpty() || optional("longitude_of_prime_meridian") != 0) {
+            return Optional.empty();
+        }
+        return Optional.of("+proj=%s +lon_0=%s +x_0=%s +y_0=%s +a=%s +b=%s +type=crs"
+                .formatted(
+                        projection,
+                        centralMeridian(),
+                        falseOrigin(x, "false_easting"),
+                        falseOrigin(y, "false_northing"),
+                        majorAxis(),
+                        minorAxis()));
+    }
+
+    private String unscaled(String projection) {
+        return attributes.has(SCALE) && required(SCALE) != 1 ? "" : projection;
+    }
+
+    private String scaleOfCylinder() {
+        if (attributes.has("standard_parallel") && attributes.has(SCALE) && required(SCALE) != 1) {
+            throw unsupported("has both a standard_parallel and a " + SCALE);
+        }
+        return attributes.has("standard_parallel") ? " +lat_ts=" + parallel(0) : " +k_0=" + required(SCALE);
+    }
+
+    private double[] inMetres(Axis axis) {
+        double factor = METRES_IN_KM / divisor(axis.units().toLowerCase(Locale.ROOT));
+        return Arrays.stream(axis.values()).map(value -> value * factor).toArray();
+    }
+
     /** Empty if its datum is known to need none. A rotated pole and a view from space have no surveyed datum. */
     public Optional<DatumShift> shift() throws IOException {
         return name.equals(ROTATED_POLE) || name.equals(GEOSTATIONARY) ? Optional.empty() : DatumShift.of(attributes);
     }
 
-    public InverseProjection projection() {
+    private InverseProjection projection() {
         if (optional("longitude_of_prime_meridian") != 0 || optional("north_pole_grid_longitude") != 0) {
             throw unsupported("has a meridian of its own");
         }
@@ -88,33 +170,27 @@ public final class GridMapping {
         if (name.equals("transverse_mercator")) {
             return transverseMercator();
         }
-        ProjectionImpl projection = name.equals(ROTATED_POLE) ? rotatedPole() : planar();
         // The library would put the edge of a sinusoidal map at 180 degrees, wherever its middle is.
-        double turn = name.equals(SINUSOIDAL) ? centralMeridian() : 0;
-        return (easting, northing) -> {
-            LatLonPoint point =
-                    projection.projToLatLon(new ProjectionPointImpl(easting, northing), new LatLonPointImpl());
-            return new InverseProjection.Position(
-                    point.getLatitude(), LatLonPointImpl.lonNormal(point.getLongitude() + turn));
-        };
+        return name.equals(ROTATED_POLE)
+                ? rotatedPole()
+                : new LibraryProjection(planar(), name.equals(SINUSOIDAL) ? centralMeridian() : 0);
     }
 
-    /** An axis in the projection's own units, which are kilometres, degrees or radians, from its true origin. */
-    public double[] eastings(double[] axis, String units) {
-        return convert(axis, units, optional("false_easting"));
+    /** To the projection's own units, and its true origin. */
+    private double[] convert(Axis axis, String falseOrigin) {
+        double origin = falseOrigin(axis, falseOrigin);
+        double divisor = divisor(axis.units().toLowerCase(Locale.ROOT));
+        return Arrays.stream(axis.values())
+                .map(value -> (value - origin) / divisor)
+                .toArray();
     }
 
-    public double[] northings(double[] axis, String units) {
-        return convert(axis, units, optional("false_northing"));
-    }
-
-    private double[] convert(double[] axis, String units, double falseOrigin) {
+    private double falseOrigin(Axis axis, String attribute) {
         // CF gives the false origin in the axis's units, but GDAL gives it in metres.
-        if (falseOrigin != 0 && !isMetres(units)) {
+        if (optional(attribute) != 0 && !isMetres(axis.units())) {
             throw unsupported("has a false origin, but axes that are not in metres");
         }
-        double divisor = divisor(units.toLowerCase(Locale.ROOT));
-        return Arrays.stream(axis).map(value -> (value - falseOrigin) / divisor).toArray();
+        return optional(attribute);
     }
 
     private double divisor(String units) {
@@ -166,10 +242,21 @@ public final class GridMapping {
         projection.initialize();
         // The library would stop longitudes at 180 degrees.
         double turn = centralMeridian();
-        return (easting, northing) -> {
-            ProjCoordinate point = projection.inverseProject(
-                    new ProjCoordinate(easting * METRES_IN_KM, northing * METRES_IN_KM), new ProjCoordinate());
-            return new InverseProjection.Position(point.y, LatLonPointImpl.lonNormal(point.x + turn));
+        return new InverseProjection() {
+            @Override
+            public Position positionOf(double easting, double northing) {
+                ProjCoordinate point = projection.inverseProject(
+                        new ProjCoordinate(easting * METRES_IN_KM, northing * METRES_IN_KM), new ProjCoordinate());
+                return new Position(point.y, LatLonPointImpl.lonNormal(point.x + turn));
+            }
+
+            @Override
+            public Optional<Point> pointOf(Position position) {
+                var degrees =
+                        new ProjCoordinate(LatLonPointImpl.lonNormal(position.longitude() - turn), position.latitude());
+                ProjCoordinate point = projection.project(degrees, new ProjCoordinate());
+                return Optional.of(new Point(point.x / METRES_IN_KM, point.y / METRES_IN_KM));
+            }
         };
     }
 
@@ -203,12 +290,14 @@ public final class GridMapping {
         };
     }
 
-    private ProjectionImpl rotatedPole() {
+    private InverseProjection rotatedPole() {
         double latitude = required("grid_north_pole_latitude");
         if (Math.abs(latitude) >= 90) {
             throw unsupported("has its pole on the Earth's, where programs differ on its meridian");
         }
-        return new RotatedPole(latitude, required("grid_north_pole_longitude"));
+        var rotation = new LibraryProjection(new RotatedPole(latitude, required("grid_north_pole_longitude")), 0);
+        return (x, y) ->
+                Math.abs(y) > 90 ? new InverseProjection.Position(Double.NaN, Double.NaN) : rotation.positionOf(x, y);
     }
 
     private ProjectionImpl stereographic() {

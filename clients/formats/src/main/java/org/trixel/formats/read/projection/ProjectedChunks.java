@@ -3,6 +3,7 @@ package org.trixel.formats.read.projection;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
@@ -21,20 +22,19 @@ public final class ProjectedChunks {
 
     private record Row(ByteBuffer latitudes, ByteBuffer longitudes) {}
 
-    private final InverseProjection projection;
+    private final GridRows grid;
     private final Optional<DatumShift> shift;
-    private final double[] eastings;
+    private final int columns;
     private final LoadingCache<Integer, Row> rows;
 
-    public ProjectedChunks(
-            InverseProjection projection, Optional<DatumShift> shift, double[] eastings, double[] northings) {
+    public ProjectedChunks(GridRows grid, Optional<DatumShift> shift, int columns) {
         this.shift = shift;
-        this.projection = projection;
-        this.eastings = eastings;
+        this.grid = grid;
+        this.columns = columns;
         rows = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
-                .maximumSize(Math.clamp(MAX_CACHED_CELLS / Math.max(1, eastings.length), 1, MAX_CACHED_ROWS))
-                .build(CacheLoader.from(row -> rowAt(northings[row])));
+                .maximumSize(Math.clamp(MAX_CACHED_CELLS / Math.max(1, columns), 1, MAX_CACHED_ROWS))
+                .build(CacheLoader.from(this::rowAt));
     }
 
     public FileArray.Numbers latitudes() {
@@ -45,17 +45,12 @@ public final class ProjectedChunks {
         return numbers(Row::longitudes);
     }
 
-    private Row rowAt(double northing) {
-        int bytes = eastings.length * Double.BYTES;
+    private Row rowAt(int index) {
+        int bytes = columns * Double.BYTES;
         var row = new Row(ByteBuffer.allocate(bytes), ByteBuffer.allocate(bytes));
-        double[] points = new double[2 * eastings.length];
-        for (int column = 0; column < eastings.length; column++) {
-            InverseProjection.Position position = projection.positionOf(eastings[column], northing);
-            points[2 * column] = position.latitude();
-            points[2 * column + 1] = position.longitude();
-        }
+        double[] points = grid.positionsIn(index);
         shift.ifPresent(datum -> datum.move(points));
-        for (int column = 0; column < eastings.length; column++) {
+        for (int column = 0; column < columns; column++) {
             row.latitudes().putDouble(points[2 * column]);
             row.longitudes().putDouble(points[2 * column + 1]);
         }
@@ -66,12 +61,16 @@ public final class ProjectedChunks {
         return new FileArray.Numbers(NumberType.FLOAT64, ByteOrder.BIG_ENDIAN, new ArrayChunks() {
             @Override
             public int[] shape() {
-                return new int[] {1, eastings.length};
+                return new int[] {1, columns};
             }
 
             @Override
             public byte[] read(int[] index) {
-                return part.apply(rows.getUnchecked(index[0])).array();
+                try {
+                    return part.apply(rows.getUnchecked(index[0])).array();
+                } catch (UncheckedExecutionException e) {
+                    throw e.getCause() instanceof RuntimeException cause ? cause : e;
+                }
             }
 
             @Override

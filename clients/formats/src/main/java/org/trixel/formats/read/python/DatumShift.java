@@ -1,7 +1,6 @@
 package org.trixel.formats.read.python;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,6 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.trixel.formats.read.array.ArrayAttributes;
-import org.trixel.formats.read.array.UnreadableFile;
 
 /** Moves positions from the datum that a CF grid mapping names to WGS 84, by way of PROJ, as a GeoTIFF's are moved. */
 public final class DatumShift {
@@ -80,19 +78,8 @@ public final class DatumShift {
     public void move(double[] points) {
         ByteBuffer bytes = ByteBuffer.allocate(points.length * Double.BYTES);
         bytes.asDoubleBuffer().put(points);
-        PythonProcess process;
-        try {
-            process = PythonProcess.acquire()
-                    .orElseThrow(() -> new UnreadableFile("its datum %s", PythonFile.NEEDS_PYTHON));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        try {
-            ByteBuffer.wrap(process.ask(Map.of("mapping", mapping, "points", bytes.array())))
-                    .asDoubleBuffer()
-                    .get(points);
-        } finally {
-            process.release();
-        }
+        ByteBuffer.wrap(PythonProcess.askAny("its datum", Map.of("mapping", mapping, "points", bytes.array())))
+                .asDoubleBuffer()
+                .get(points);
     }
 }

@@ -3,6 +3,7 @@ package org.trixel.formats.read.python;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +49,21 @@ final class PythonProcess {
             PythonProcess chosen = Collections.min(POOL, Comparator.comparingInt(each -> each.openFiles));
             chosen.openFiles++;
             return Optional.of(chosen);
+        }
+    }
+
+    /** For a request that is about no open file. The subject is what needs Python, as a refusal says. */
+    static byte[] askAny(String subject, Map<String, ?> request) {
+        PythonProcess process;
+        try {
+            process = acquire().orElseThrow(() -> new UnreadableFile("%s %s", subject, PythonFile.NEEDS_PYTHON));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        try {
+            return process.ask(request);
+        } finally {
+            process.release();
         }
     }
 

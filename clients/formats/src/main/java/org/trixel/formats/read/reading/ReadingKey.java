@@ -13,7 +13,7 @@ public enum ReadingKey {
     LATITUDE(Kind.TEXT, "The array that holds the cells' latitudes."),
     LONGITUDE(Kind.TEXT, "The array that holds the cells' longitudes."),
     POSITIONS(Kind.CHOICE, "Whether positions that run along time are a grid's or a swath's.", "fixed", "moving"),
-    REPEATED(Kind.TEXT, "The outer rows and columns that repeat other cells, as in 'row 0,column 361'; or 'none'."),
+    REPEATED(Kind.TEXT, "The cells that repeat others, as in 'row 0,column 361,others'; or 'none'."),
     TIME(Kind.TEXT, "The array of times; a reference and its offsets; the fields of a date; or 'attributes'."),
     TIME_IN_NAME(Kind.TEXT, "The pattern by which each file's name gives its time, such as %Y%m%d."),
     TIMELESS(Kind.CHOICE, "Whether the cells hold at every time.", "true", "false"),

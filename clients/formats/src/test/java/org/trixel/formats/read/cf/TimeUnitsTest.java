@@ -34,6 +34,10 @@ class TimeUnitsTest {
             days since 0000-01-01                        | 365_day   | 730059   | 2000-03-01T00:00:00
             days since 1901-01-01                        | noleap    | -0.25    | 1900-12-31T18:00:00
             days since 1970-01-01                        | julian    | 11016    | 2000-02-29T00:00:00
+            days since 1850-01-01                        | julian    | 29235.5  | 1930-01-16T12:00:00
+            days since 1900-02-29                        | julian    | 1        | 1900-03-01T00:00:00
+            days since 0001-01-01                        | julian    | 730135   | 2000-01-02T00:00:00
+            days since 2100-03-01                        | julian    | -61      | 2099-12-31T00:00:00
             days since 2001-02-28                        | all_leap  | 1        | 2001-02-29T00:00:00
             days since 2001-02-30                        | 360_day   | 1        | 2001-03-01T00:00:00
             months since 2001-01-01                      | 360_day   | 1.5      | 2001-02-16T00:00:00
