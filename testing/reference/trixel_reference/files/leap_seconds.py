@@ -46,4 +46,5 @@ def without_leap_seconds(times, units, calendar):
 
 
 def _first_two(units, calendar):
-    return decode_times([0, 1], units, calendar)[0].tolist()
+    # A julian epoch may lie before the dates that are read.
+    return [None, None] if calendar.lower() == "julian" else decode_times([0, 1], units, calendar)[0].tolist()
