@@ -25,7 +25,7 @@ from .series import (
 )
 from .stored import Stored
 from .times import TimeFinder
-from .values import decode
+from .values import decode, with_doubtful_marks
 
 
 @dataclass
@@ -42,12 +42,13 @@ class Hints:
     leap_seconds: str | None = None
     packing: str | None = None
     ignore_levels: bool = False
-    totals: str = ""  # this and the next two are a choice, or a list of `variable=choice`
+    totals: str = ""  # this and the next three are a choice, or a list of `variable=choice`
     valid_range: str = ""
     zarr_fill: str = ""
+    marks: str = ""
     round_times: str = "none"
     positions: str | None = None  # the sample file settles this and the next, if the user does not
-    repeated: list[tuple[int, int]] | str | None = None
+    repeated: np.ndarray | str | None = None  # whether each cell stays, or "none"
 
     @property
     def dated_by_attributes(self):
@@ -120,10 +121,10 @@ class _Layout:
         latitude, longitude = self._positions(_decode_axis if grid else decode)
         placed = np.isfinite(latitude) & np.isfinite(longitude)
         values = self._values()
-        if not grid and len(self.cell_dimensions) == 2 and self.hints.repeated != "none":
+        if not grid and self.cell_dimensions and not isinstance(self.hints.repeated, str):
             shape = [self.sizes[name] for name in self.cell_dimensions]
             layers = [np.moveaxis(each, 1, 0).reshape(len(placed), -1) for each in values.values()]
-            self.hints.repeated, placed = without_repeats(
+            self.hints.repeated = placed = without_repeats(
                 np.column_stack([latitude, longitude, *layers]), placed.reshape(shape), self.hints.repeated
             )
         # A rectilinear grid's cells are put in its own order, whatever the file's.
@@ -184,6 +185,8 @@ class _Layout:
             others = [marks[marks != variable.zarr_fill] for marks in variable.missing]
             own = [np.array([variable.zarr_fill])] if fill == "missing" else []
             variable = replace(variable, missing=(*others, *own))
+        if self._choice(self.hints.marks, variable) == "missing":
+            variable = with_doubtful_marks(variable)
         return variable
 
     @staticmethod
