@@ -7,6 +7,7 @@ import pytest
 from harness.cluster import REPOSITORY, Cluster
 from harness.mirror import Mirror
 from harness.one_jvm import LastingJvms
+from harness.warm import chain_of, empty_cluster
 
 SEED = int(os.environ.get("TRIXEL_TEST_SEED", "1"))
 
@@ -52,9 +53,12 @@ def cluster_options():
 
 
 @pytest.fixture(scope="module")
-def mirror(tmp_path_factory, cluster_options):
-    """One federation for each module. Tests keep apart by using datasets of their own."""
+def mirror(request, tmp_path_factory, cluster_options):
+    """One federation for each module, or for each chain of them. Tests keep apart by using datasets of their own."""
     folder = tmp_path_factory.mktemp("federation")
+    if chain_of(request.node.nodeid):
+        yield Mirror(empty_cluster(cluster_options, folder), folder)
+        return
     with Cluster(folder / "cluster", **cluster_options) as cluster:
         yield Mirror(cluster, folder)
 

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,6 +20,8 @@ from .room import room, shares_for
 REPOSITORY = Path(__file__).resolve().parents[3]
 # Only so that a hang ends. No test depends on how long anything takes.
 PATIENCE_SECONDS = 600
+# About what `status` takes in a JVM of its own.
+STATUS_SECONDS = 0.8
 # With -p, Linux's ps would read about every process.
 PS_ONE_PID = "-q" if sys.platform == "linux" else "-p"
 # Set by the fixture `one_jvm`.
@@ -186,7 +189,17 @@ class Cluster:
         return self.json("status", **options)
 
     def await_full_replication(self):
-        eventually(lambda: self.status()["fully_replicated"], "the federation is fully replicated")
+        """A wait that outlasts its first look goes on in a JVM that lasts, at the pace of one that is started."""
+        if self.status()["fully_replicated"]:
+            return
+        arguments = ["status", "--json"]
+        with tempfile.TemporaryDirectory() as folder, contextlib.closing(one_jvm.LastingJvms(Path(folder))) as jvms:
+
+            def is_whole():
+                reply = jvms.run(arguments, os.environ | self.env(), None, PATIENCE_SECONDS)
+                return Outcome(arguments, *reply).json()["fully_replicated"]
+
+            eventually(is_whole, "the federation is fully replicated", pause=STATUS_SECONDS)
 
     def segment_bytes(self):
         """As the operating system counts them. A segment may go while it is being counted."""

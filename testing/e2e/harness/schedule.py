@@ -1,9 +1,11 @@
 """A pytest plugin that divides the tests into units, starts the longest first, and reports how well that went.
 
 A unit goes to one worker. It is a test that needs only its own folder, or else all the other tests of a file.
+A few short files are chained into one unit, and a long one is divided.
 """
 
 import os
+import zlib
 from collections import defaultdict
 from collections.abc import Generator
 from itertools import groupby
@@ -14,7 +16,7 @@ from xdist.remote import Producer
 from xdist.scheduler import LoadGroupScheduling
 from xdist.workermanage import WorkerController
 
-from . import processor_time, room
+from . import processor_time, room, warm
 from .cluster import REPOSITORY
 from .parts import PARTS, part_of
 
@@ -22,6 +24,8 @@ ORDER = REPOSITORY / "testing" / "e2e" / "order.txt"
 SHORTEST_REPORTED_SECONDS = 10
 # Every module has these, and they hold nothing that its tests share.
 SETTING_FIXTURES = {"summary_bytes", "summary_limit"}
+# Long files whose tests do not depend on each other, and into how many units they are dealt.
+DIVIDED = {"testing/e2e/python/test_analyses.py": 3}
 
 processor_seconds_reported = 0.0
 
@@ -63,7 +67,10 @@ def unit_of(test: pytest.Function) -> str:
         for name in fixtures.keys() - SETTING_FIXTURES
         for fixture in fixtures[name]
     )
-    return test.nodeid if is_alone else test.nodeid.partition("::")[0]
+    file = test.nodeid.partition("::")[0]
+    if file in DIVIDED:
+        return f"{file}::share-{zlib.crc32(test.name.encode()) % DIVIDED[file] + 1}"
+    return warm.chain_of(file) or (test.nodeid if is_alone else file)
 
 
 def recorded_seconds() -> dict[str, float]:
@@ -95,6 +102,19 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
     items.sort(key=lambda test: ranks[unit_of(test)])
     for test in items:
         test.add_marker(pytest.mark.xdist_group(str(ranks[unit_of(test)])))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item: pytest.Item, nextitem: pytest.Item | None) -> Generator[None, None, None]:
+    try:
+        return (yield)
+    finally:
+        if nextitem is None or warm.chain_of(nextitem.nodeid) != warm.chain_of(item.nodeid):
+            warm.end()
+
+
+def pytest_sessionfinish() -> None:
+    warm.end()
 
 
 @pytest.hookimpl(wrapper=True)
