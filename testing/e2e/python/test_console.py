@@ -61,6 +61,7 @@ def data():
         "stations": xr.Dataset({"v": ("s", np.arange(20.0))}, scattered),
         "uneven": grid(5, ["v"], [0, 0.5, 1], [0, 1, 2, 3, 4, 10, 11, 12]).fillna(1),
         "gappy": grid(3, ["v"], [0, 1], [0, 1], time=pd.date_range("2015-01-01", periods=11)[[0, 1, 2, 9, 10]]),
+        "members": grid(6, ["v"], [0, 1], [0, 1], member=["r1i1p1f1", "r2i1p1f1"]),
         "means": means,
         "null": means,
     }
@@ -301,6 +302,13 @@ def test_the_reading_follows_the_slider_and_an_empty_trixel_counts_zero(page):
     page.keyboard.press("ArrowRight")
     assert re.fullmatch(r"[1-9]\d*", page.locator(".reading").inner_text())
     assert first == "0"
+
+
+def test_a_slider_of_members_shows_their_text(page):
+    job = {"from": "members", "for_each": {"member": "members.member"}, "compute": {"n": "count(members.v)"}}
+    run(page, time=None, group={"grid": "members", "by": {"member": "each"}}, **job)
+    page.get_by_role("slider").press("ArrowRight")
+    expect(page.get_by_text("r2i1p1f1")).to_be_visible()
 
 
 @pytest.mark.parametrize("formula", ["* 130000000", "* -1e14", "* 1e-20", "/ 1000 + 1e9"])

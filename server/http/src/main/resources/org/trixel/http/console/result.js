@@ -66,8 +66,9 @@ class Result {
 
   #axis(name, message) {
     const [[kind, details]] = Object.entries(message);
-    const axis = { name, kind, details, values: this.coordinates.get(name) };
-    axis.label = (i) => (details.starts ? format.time(details.starts[i], details.calendar) : details.names?.[i] || format.number(axis.values[i]));
+    const hasTexts = details.texts?.length > 0;
+    const axis = { name, kind, details, values: hasTexts ? Float64Array.from(details.labels) : this.coordinates.get(name) };
+    axis.label = (i) => (details.starts ? format.time(details.starts[i], details.calendar) : details.names?.[i] || details.texts?.[i] || format.number(axis.values[i]));
     return axis;
   }
 
