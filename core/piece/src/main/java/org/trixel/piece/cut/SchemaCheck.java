@@ -222,8 +222,10 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
         return dimensions.isEmpty()
                 ? "no further dimension"
                 : dimensions.stream()
-                        .map(dimension -> Ascii.truncate(dimension.name() + " = " + dimension.values(), 200, "...]")
-                                + " (" + meaningOf(dimension) + ")")
+                        .map(dimension -> dimension.labels().size() == 1
+                                ? dimension.name() + " = " + dimension.labels().getFirst()
+                                : Ascii.truncate(dimension.name() + " = " + dimension.values(), 200, "...]") + " ("
+                                        + meaningOf(dimension) + ")")
                         .collect(Collectors.joining(" and "));
     }
 
