@@ -117,7 +117,7 @@ def test_what_is_no_even_map_is_an_image_without_a_place(store, data, name):
 
 @pytest.mark.parametrize("labels", [{"lat": 45.25}, {"lon": 1.25}, {"lat": 45.25, "lon": 1.25}])
 def test_a_map_of_one_row_or_column(store, labels):
-    job = store["rain"].rate.sel(**labels).max("time").submit()
+    job = store["rain"].rate.sel({name: slice(each, each) for name, each in labels.items()}).max("time").submit()
     expected = job.result().rate.isel(lat=slice(None, None, -1))
     with rasterio.open(job.zarr_url) as raster:
         np.testing.assert_array_equal(raster.read(1), expected)
