@@ -11,10 +11,11 @@ import pandas as pd
 
 from trixel import times
 from trixel.errors import bad_job
+from trixel.query import limits, longitudes
 from trixel.query.area import MICRO, wrapped
-from trixel.query.expression import Expression, Level, Number, substitute
-from trixel.query.frames import Cells, Shape, public_name
-from trixel.query.limits import shared_times
+from trixel.query.expression import Level, narrow
+from trixel.query.frames import Cells, Shape, Stored, public_name
+from trixel.query.limits import Coverage, shared_times
 from trixel.query.model import Query
 
 
@@ -23,19 +24,42 @@ def check_dimensions(names: Iterable[str], known: Iterable[str]) -> None:
         raise bad_job(f"There is no dimension {unknown[0]!r}. There are: {', '.join(known) or 'none'}.")
 
 
-def select(query: Query, labels: Mapping[str, Any]) -> Query:
-    check_dimensions(labels, query.dimensions())
+def select(query: Query, labels: Mapping[str, Any], coverage: Coverage) -> Query:
+    check_dimensions(labels, [*query.dimensions(), *query.dropped()])
     for name, label in labels.items():
         cells, query = query.on_cells()
         if name == "time":
-            query = replace(query, frame=_select_times(cells, *_limits(name, label)))
+            selected = _select_times(cells, *_limits(name, label))
+            single = None if isinstance(label, slice) else _single_time(cells, _unwrapped(label), coverage)
         elif name in ("lat", "lon"):
             low, high = (None if end is None else _microdegrees(name, end, query.shape) for end in _limits(name, label))
-            area = cells.area.with_latitudes(low, high) if name == "lat" else cells.area.with_longitudes(low, high)
-            query = replace(query, frame=replace(cells, area=area))
+            if name == "lat":
+                selected = replace(cells, area=cells.area.with_latitudes(low, high))
+            else:
+                ends = longitudes.completed(cells, low, high, coverage)
+                selected = replace(cells, area=cells.area.with_longitudes(*ends))
+            single = None if isinstance(label, slice) or query.shape.is_curvilinear else low
         else:
             query = _select_levels(query, query.levels()[name], label)
+            continue
+        if single is not None and not query.shape.is_swath and name not in query.dropped():
+            selected = replace(selected, dropped=cells.dropped | {(name, single)})
+        query = replace(query, frame=selected)
     return query
+
+
+def _single_time(cells: Cells, label: Any, coverage: Coverage) -> int | None:
+    """The time of the one step that a label names. As in pandas, text is a slice if any step has a finer time."""
+    shape = cells.source.shape
+    start, end = times.period_of(label, shape.calendar)
+    if not isinstance(label, str):
+        return start if end == start + 1 else None
+    if shape.is_swath or shape.is_noleap or shape.calendar != times.STANDARD or end - start > times.DAY:
+        return None
+    if isinstance(cells.source, Stored) and not len(coverage.steps(cells.source, ())):
+        return None
+    steps = limits.steps_in(cells, (), coverage)
+    return None if steps is None or (steps % (end - start)).any() else start
 
 
 def _unwrapped(label: Any) -> Any:
@@ -68,7 +92,7 @@ def _select_times(cells: Cells, first: Any, last: Any) -> Cells:
 
 
 def _number(name: str, label: Any) -> float:
-    if not isinstance(label, numbers.Real) or not math.isfinite(label):
+    if not isinstance(label, numbers.Real) or isinstance(label, np.timedelta64) or not math.isfinite(label):
         raise bad_job(f"{label!r} is no label of '{name}'. Give a number.")
     return float(label)
 
@@ -84,28 +108,31 @@ def _microdegrees(name: str, label: Any, shape: Shape) -> int:
 
 
 def _select_levels(query: Query, level: Level, label: Any) -> Query:
-    pick: Expression
     if isinstance(label, slice):
-        pick = _narrowed(level, _values_between(level, *_limits(level.dimension, label)))
-    elif _is_list(label):
-        pick = _narrowed(level, [_value_of(level, _unwrapped(each)) for each in label])
+        values = _values_between(level, *_limits(level.dimension, label))
     else:
-        pick = Number(_value_of(level, _unwrapped(label)))
-    return query.map(lambda entry: substitute(entry, level.dimension, pick))
+        values = [_value_of(level, _unwrapped(each)) for each in (label if _is_list(label) else [label])]
+    wanted, is_single = _narrowed(level, values), not (isinstance(label, slice) or _is_list(label))
+    return query.map(lambda entry: narrow(entry, wanted, is_single=is_single))
 
 
 def _values_between(level: Level, first: Any, last: Any) -> list[float]:
     """As in xarray, a slice runs in the order of the labels."""
-    labels, name = labels_of(level), public_name(level.dimension)
-    ends = (end if end is None or level.regions else _as_stored(_number(name, end), labels) for end in (first, last))
+    labels, name = _labels_like(level, last if first is None else first), public_name(level.dimension)
+    ends = [
+        end
+        if end is None or level.regions or level.meaning.is_own_label(end)
+        else _as_stored(_number(name, level.meaning.number_of(end)), labels)
+        for end in (first, last)
+    ]
     try:
         values = level.values[pd.Index(labels).slice_indexer(*ends)]
-    except (KeyError, TypeError):
+    except (KeyError, TypeError, ValueError):
         values = ()
     if not values:
         raise bad_job(
             f"'{name}' has no values from {first!r} to {last!r}. Give a list, or a slice in the order of its"
-            f" labels: {_listed(labels)}."
+            f" labels: {_listed(labels_of(level))}."
         )
     return list(values)
 
@@ -117,10 +144,18 @@ def _narrowed(level: Level, values: list[float]) -> Level:
 
 
 def _value_of(level: Level, label: Any) -> float:
-    labels = labels_of(level)
-    if labels.count(label := _as_stored(label, labels)) != 1:
-        raise bad_job(f"'{public_name(level.dimension)}' has no single value {label!r}. It has: {_listed(labels)}.")
-    return float(level.values[labels.index(label)])
+    labels, wanted = _labels_like(level, label), level.meaning.number_of(label)
+    if isinstance(label, str) and level.meaning.is_of_dates:
+        wanted = next((each for each in labels if str(each) in (label, f"{label} 00:00:00")), label)
+    if isinstance(wanted, np.timedelta64) or labels.count(wanted := _as_stored(wanted, labels)) != 1:
+        name, listed = public_name(level.dimension), _listed(labels_of(level))
+        raise bad_job(f"'{name}' has no single value {label!r}. It has: {listed}.")
+    return float(level.values[labels.index(wanted)])
+
+
+def _labels_like(level: Level, label: Any) -> list[Any]:
+    """Those among which to seek a label. A bare number is one of the dataset's own, whatever those stand for."""
+    return labels_of(level) if level.regions or level.meaning.is_own_label(label) else list(level.values)
 
 
 def _as_stored(label: Any, labels: list[Any]) -> Any:
@@ -135,6 +170,6 @@ def _listed(labels: list[Any]) -> str:
 
 def labels_of(level: Level) -> list[Any]:
     if level.regions is None:
-        return list(level.values)
+        return list(level.meaning.coordinate(level.dimension, level.values).to_index())
     names = level.regions.labels()
     return [names[int(value)] for value in level.values]
