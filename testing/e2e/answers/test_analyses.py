@@ -19,7 +19,7 @@ TIME_FIELDS = "year month day hour minute day_of_year days_in_month day_of_365 t
 
 @pytest.fixture(scope="module")
 def world(mirror, seed):
-    return with_levels(World(seed, mirror.folder).with_grids().with_swaths()).load(mirror)
+    return with_levels(World(seed, mirror.folder).with_grids().with_swaths().with_bounds_and_noleap()).load(mirror)
 
 
 @pytest.mark.parametrize("matches", [(), ("cell",), MATCHES], ids=["alone", "cell", "any"])

@@ -21,7 +21,7 @@ def of_even(**group):
 
 @pytest.fixture(scope="module")
 def world(mirror, seed):
-    return World(seed, mirror.folder).with_grids().with_swaths().load(mirror)
+    return World(seed, mirror.folder).with_grids().with_swaths().with_bounds_and_noleap().load(mirror)
 
 
 def test_random_stages(mirror, world, job_count):

@@ -19,7 +19,9 @@ class Stored:
     dimensions: tuple[str, ...] | None = None
 
 
-def write_grid(path, lat, lon, times, variables, *, units=HOURS, calendar="standard", bounds=None, **layout):
+def write_grid(
+    path, lat, lon, times, variables, *, units=HOURS, calendar="standard", bounds=None, cell_bounds=(), **layout
+):
     """Rectilinear if lat and lon are 1-D, else curvilinear; timeless if times is None. Values are (time, y, x)."""
     y, x = (("lat",), ("lon",)) if np.ndim(lat) == 1 else (("y", "x"), ("y", "x"))
     dimensions = tuple(dict.fromkeys(y + x))
@@ -30,6 +32,9 @@ def write_grid(path, lat, lon, times, variables, *, units=HOURS, calendar="stand
     if bounds is not None:
         coordinates["time"].attributes["bounds"] = "time_bounds"
         coordinates["time_bounds"] = Stored(np.asarray(bounds, np.float64), {}, ("time", "end"))
+    for name, pairs in dict(cell_bounds).items():
+        coordinates[name].attributes["bounds"] = f"{name}_bnds"
+        coordinates[f"{name}_bnds"] = Stored(_floats(pairs), {}, (name, "end"))
     return _write(path, coordinates, variables, dimensions, **layout)
 
 

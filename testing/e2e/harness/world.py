@@ -60,6 +60,20 @@ class World:
         self._grid("daily", np.arange(-85.0, 90, 10), np.arange(-175.0, 180, 10), days + 12, **daily)
         return self
 
+    def with_bounds_and_noleap(self):
+        """Grids whose bounds leave gaps, overlap, or lie off the middle, at steps round a day that they lack."""
+        hours = np.array([-1, 0, 56, 57, 58, 58.5, 59, 59.5, 60, 61]) * 24
+        for name, end in (("gapped", 1), ("skewed", 0)):
+            axes, bounds = [], {}
+            for axis, limit in (("lat", 90), ("lon", 180)):
+                edges = np.unique([-limit, limit, *self.random.integers(-limit, limit, 24)])
+                pairs = np.column_stack([edges[:-1], edges[1:]]).astype(float)
+                pairs = pairs[self.random.random(len(pairs)) >= 0.3 * end]
+                axes.append(pairs[:, 0] + np.diff(pairs)[:, 0] * self.random.choice([0, 0.25, 0.5, 0.75], len(pairs)))
+                bounds[axis] = pairs + [0, 1] * self.random.choice([0, 0, 0, -5e-5, 0.3], (len(pairs), 1))
+            self._grid(name, *axes, hours, calendar="noleap", cell_bounds=bounds, halo_km=300, halo_time="3d")
+        return self
+
     def with_swaths(self):
         self._swath("orbit", (40, 12), self._off_inner_edges, halo_km=150, halo_time="2h")
         self._swath("ship", (300,), self._off_inner_edges, halo_km=60)

@@ -71,6 +71,8 @@ class Archive:
         contents = [read_contents(Path(file), replace(dataset.hints, **hints)) for file in files]
         for file, content in zip(files, contents, strict=True):
             require(content.schema == dataset.schema, f"{file} has another geometry, grid, calendar, units or scalars")
+            grid = dataset.schema.grid
+            require(not (grid and grid.is_contradicted_by(content.schema.grid)), f"{file} has other bounds in space")
             for variable, own in dataset.schema.variables.items():
                 require(not own.contradicts(content.schema.variables[variable]), f"{file} is of another series")
             require_length(dataset.accumulation, content.units, dataset.schema.calendar)

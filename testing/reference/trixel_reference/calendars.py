@@ -66,6 +66,16 @@ _INSTANT = re.compile(
 )
 
 
+def to_noleap(times: np.ndarray | int) -> np.ndarray:
+    """Standard times on the scale of the noleap calendar. All of a 29 February gives the start of 1 March."""
+    year, month, day = STANDARD.date(times // DAY)
+    return NOLEAP.days(year, month, day) * DAY + np.where((month == 2) & (day == 29), 0, times % DAY)
+
+
+def from_noleap(times: np.ndarray) -> np.ndarray:
+    return STANDARD.days(*NOLEAP.date(times // DAY)) * DAY + times % DAY
+
+
 def parse_duration(text):
     match = re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", str(text))
     require(match, f"{text!r} is not a duration such as 30m")
@@ -98,7 +108,7 @@ def decode_times(values, units, calendar_name):
         require(_split_instant(epoch_text)[0][0] > 1900, "a julian epoch must be after 1900")
         require(np.all(times < STANDARD.days(2100, 1, 1) * DAY), "julian dates must be before 2100")
     if calendar is NOLEAP:
-        return STANDARD.days(*NOLEAP.date(times // DAY)) * DAY + times % DAY, STANDARD
+        return from_noleap(times), STANDARD
     return times, calendar
 
 

@@ -60,6 +60,7 @@ class Schema:
     grid: Grid | None = None  # if rectilinear
     positions: Positions | None = None  # unless a swath
     placed: np.ndarray | None = field(default=None, compare=False)  # if curvilinear, the file's cells that were kept
+    noleap: bool = False  # whether its standard dates stand for those of the noleap calendar
 
     @property
     def timeless(self):

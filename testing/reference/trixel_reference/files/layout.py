@@ -7,8 +7,9 @@ import numpy as np
 from ..calendars import parse_duration
 from ..cells import Contents, Description, Schema, Unit
 from ..errors import require
+from ..geometry.bounds import ROUNDING
 from ..geometry.grid import Grid
-from ..geometry.sphere import Positions, microdegrees, wrap
+from ..geometry.sphere import TURN, Positions, microdegrees, wrap
 from .coordinates import find_position, named, without_bounds
 from .formats import open_file
 from .grid_mappings import projected_positions, require_cell_positions, require_true_positions
@@ -113,7 +114,8 @@ class _Layout:
         values = {name: array[0][kept] for name, array in self._values().items()}
         positions = Positions(latitude[kept], longitude[kept])
         unit = Unit(name, positions, times[0][kept].astype(np.int64), None, values)
-        return Contents(Schema("swath", self.times.calendar, self._descriptions()), [unit], int((~kept).sum()))
+        schema = Schema("swath", self.times.calendar, self._descriptions(), noleap=self._is_noleap())
+        return Contents(schema, [unit], int((~kept).sum()))
 
     def steps(self):
         grid = self._grid()
@@ -137,6 +139,7 @@ class _Layout:
             units.append(Unit(time, positions, times, bounds, of_step, experiment))
         calendar = self.times.calendar if self.times else None
         schema = Schema("rectilinear" if grid else "curvilinear", calendar, self._descriptions(), grid, positions)
+        schema.noleap = self._is_noleap()
         sums = [v for v in self.data if is_sum(v) and not schema.variables[v.name].is_running_total]
         length = usual_length(units, calendar) if units[0].bounds and sums else None
         schema.placed = placed.reshape(self.sizes[self.cell_dimensions[0]] if self.cell_dimensions else 1, -1)
@@ -167,7 +170,26 @@ class _Layout:
             (np.abs(_decode_axis(self.latitude)) <= 90).all() and np.isfinite(columns).all(), "an axis leaves the globe"
         )
         distinct = all(2 <= len(axis) == len(set(axis)) for axis in (rows, columns))
-        return Grid(rows.astype(np.int64), columns.astype(np.int64)) if distinct else None
+        if not distinct:
+            return None
+        grid = Grid(rows.astype(np.int64), columns.astype(np.int64))
+        self._take_bounds(grid, "lat", self.latitude, rows, np.argsort(rows))
+        self._take_bounds(grid, "lon", self.longitude, columns, np.argsort((columns - grid.columns[0]) % TURN))
+        return grid
+
+    def _take_bounds(self, grid: Grid, name: str, axis: Stored, centres: np.ndarray, order: np.ndarray) -> None:
+        found = [each for each in self.variables if each.name == axis.text("bounds") and len(each.dimensions) == 2]
+        if not found or axis.dimensions[0] not in found[0].dimensions:
+            return
+        bounds = np.moveaxis(_decode_axis(found[0]), found[0].dimensions.index(axis.dimensions[0]), 0)
+        if bounds.shape[1] == 2 and (np.abs(np.diff(bounds)) > 0).any():
+            lower, upper = np.sort(wrap(microdegrees(bounds) - centres[:, None])).T
+            require(((lower < upper) & (lower <= ROUNDING) & (upper >= -ROUNDING)).all(), "bounds miss their centre")
+            grid.take_bounds(name, np.column_stack([lower.clip(max=0), upper.clip(min=0)]).astype(np.int64)[order])
+
+    def _is_noleap(self) -> bool:
+        sources = self.times.sources if self.times else ()
+        return bool(sources) and sources[0].text("calendar").lower() in ("noleap", "365_day")
 
     def _positions(self, read):
         latitude, longitude = (self._arrange(read(v), v.dimensions)[0] for v in (self.latitude, self.longitude))
@@ -259,5 +281,5 @@ def _decode_axis(variable):
     values = decode(variable)
     is_float32 = variable.dtype.kind == "f" and variable.dtype.itemsize == 4
     if is_float32 and not {"scale_factor", "add_offset"} & set(variable.attributes):
-        return np.array([float(str(value)) for value in values.astype(np.float32)])
+        return np.array([float(str(value)) for value in values.astype(np.float32).flat]).reshape(values.shape)
     return values

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from .bounds import are_about, edges_by_bounds
 from .sphere import POLE, TURN, Positions, distance
 
 NOWHERE = -1
@@ -10,7 +11,8 @@ NOWHERE = -1
 class Grid:
     """Rows run north, and columns east from the seam. A cell's number is row * width + column.
 
-    Edges lie midway between centres, so they are kept doubled, which makes them whole numbers.
+    Edges lie midway between centres, so they are kept doubled, which makes them whole numbers. `row_edges` has each
+    row's start, and then the last end. `row_ends` differs from it only where a file's bounds leave gaps.
     """
 
     def __init__(self, latitudes, longitudes):
@@ -23,13 +25,43 @@ class Grid:
         self.closed = bool(2 * seam <= 3 * max(steps[0], steps[-1]))
         self.column_edges = _doubled_edges(self.columns, *((seam, seam) if self.closed else (steps[0], steps[-1])))
         self.row_edges = self._doubled_row_edges()
+        self.row_ends, self.column_ends = self.row_edges[1:], self.column_edges[1:]
         self.height, self.width = len(self.rows), len(self.columns)
+        self.bounded: set[str] = set()
+
+    def take_bounds(self, name: str, offsets: np.ndarray) -> None:
+        """`offsets` has each row's, or column's, lower and upper bound less its centre, in the grid's order."""
+        self.bounded.add(name)
+        usual = self.extents(name)
+        starts, ends = edges_by_bounds(self.rows if name == "lat" else self.columns, offsets, name)
+        if are_about((starts, ends), usual):
+            return
+        if name == "lat":
+            self.row_ends = ends + (ends == 2 * POLE)
+            self.row_edges = np.append(starts, self.row_ends[-1])
+        else:
+            self.column_edges, self.column_ends = np.append(starts, ends[-1]), ends
+            self.closed = bool(ends[-1] - starts[0] == 2 * TURN)
+
+    def extents(self, name: str) -> tuple[np.ndarray, np.ndarray]:
+        """The doubled starts and ends along an axis, cut at the poles."""
+        if name == "lat":
+            return self.row_edges[:-1].clip(-2 * POLE, 2 * POLE), self.row_ends.clip(-2 * POLE, 2 * POLE)
+        return self.column_edges[:-1], self.column_ends
+
+    def touches_next(self, name: str) -> np.ndarray:
+        starts, ends = self.extents(name)
+        return starts[1:] == ends[:-1]
+
+    def is_contradicted_by(self, found: "Grid") -> bool:
+        return not all(are_about(found.extents(name), self.extents(name)) for name in found.bounded)
 
     @classmethod
-    def with_edges(cls, rows, columns, row_edges, column_edges):
+    def with_edges(cls, rows, columns, south, north, west, east):
         grid = cls.__new__(cls)
-        grid.rows, grid.columns, grid.row_edges, grid.column_edges = rows, columns, row_edges, column_edges
-        grid.closed = bool(column_edges[-1] - column_edges[0] == 2 * TURN)
+        grid.rows, grid.columns, grid.row_ends, grid.column_ends = rows, columns, north, east
+        grid.row_edges, grid.column_edges = np.append(south, north[-1]), np.append(west, east[-1])
+        grid.closed = bool(east[-1] - west[0] == 2 * TURN)
         grid.height, grid.width = len(rows), len(columns)
         return grid
 
@@ -40,8 +72,11 @@ class Grid:
         """The cell whose extent holds each position, or NOWHERE."""
         west = self.column_edges[0]
         row = np.searchsorted(self.row_edges, 2 * positions.latitude, side="right") - 1
-        column = np.searchsorted(self.column_edges, west + (2 * positions.longitude - west) % (2 * TURN), "right") - 1
-        return self._number(row, column)
+        eastward = west + (2 * positions.longitude - west) % (2 * TURN)
+        column = np.searchsorted(self.column_edges, eastward, "right") - 1
+        is_in_gap = 2 * positions.latitude >= self.row_ends.take(row, mode="clip")
+        is_in_gap |= eastward >= self.column_ends.take(column, mode="clip")
+        return np.where(is_in_gap, NOWHERE, self._number(row, column))
 
     def shifted(self, cells, north, east):
         row, column = cells // self.width + north, cells % self.width + east

@@ -90,7 +90,8 @@ class _Scan:
             if variable.alias is None and variable.name in plain:
                 return plain[variable.name]
             if variable.alias is None:
-                return time_field(variable.name, drivers.times - drivers.shift, job.driver.schema.calendar)
+                schema = job.driver.schema
+                return time_field(variable.name, drivers.times - drivers.shift, schema.calendar, schema.noleap)
             levels = [level(*each) for each in job.levels[variable]]
             if variable.alias == job.driver_alias:
                 return values_at(drivers.unit, variable.name, drivers.cells, levels)

@@ -58,8 +58,17 @@ class GridCells:
         """The centres along an axis, in the result's order, and their doubled lower and upper edges."""
         grid = self.grid
         lines = np.array(list(dict.fromkeys(self.picked // grid.width if name == "lat" else self.picked % grid.width)))
-        centres, edges = (grid.rows, grid.row_edges) if name == "lat" else (grid.columns, grid.column_edges)
-        return centres[lines], edges[lines], edges[lines + 1]
+        if name == "lat":
+            return grid.rows[lines], grid.row_edges[lines], grid.row_ends[lines]
+        return grid.columns[lines], grid.column_edges[lines], grid.column_ends[lines]
+
+    def first_column(self) -> int:
+        """The result's column with which a stage's grid begins."""
+        lines = np.array(list(dict.fromkeys(self.picked % self.grid.width)))
+        if len(lines) == self.grid.width:
+            return int(np.argmin(lines))
+        require(self.grid.closed or (np.diff(lines) == 1).all(), "the columns are in two pieces")
+        return 0
 
     def contains(self, positions: Positions) -> np.ndarray:
         return self.group_of_cell[self.grid.locate(positions)] != NOWHERE
@@ -91,7 +100,7 @@ class Kept:
         self.groups, self.name = groups, name
         self.driving = getattr(groups, "driving", None)
         self.dimensions = {each: values for each, values in groups.dimensions.items() if each == name}
-        self.extents = groups.extents
+        self.extents, self.first_column = groups.extents, getattr(groups, "first_column", None)
 
     def assign(self, positions: Positions) -> tuple[np.ndarray, np.ndarray]:
         cells, groups = self.groups.assign(positions)

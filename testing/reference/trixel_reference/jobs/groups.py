@@ -4,7 +4,7 @@ import re
 
 import numpy as np
 
-from ..calendars import DAY, HOUR, parse_duration
+from ..calendars import DAY, HOUR, from_noleap, parse_duration, to_noleap
 from ..errors import require
 from ..geometry.htm import trixel_ids
 from ..geometry.polygons import contains, read_regions
@@ -39,7 +39,7 @@ def parse_time_groups(name, time, driver):
         require(driver.geometry != "swath", "a swath has no steps")
         return Steps(*time)
     if re.fullmatch(r"0*[1-9]\d*[hd]", str(name)):
-        return EvenPeriods(parse_duration(name), *time)
+        return EvenPeriods(parse_duration(name), *time, driver.noleap)
     require(name in (*_PERIODS, *_CYCLES), f"there is no time grouping {name!r}")
     return Periods(name, driver.calendar, *time) if name in _PERIODS else Cycle(name, driver.calendar)
 
@@ -90,9 +90,12 @@ class Periods:
 
 
 class EvenPeriods:
-    def __init__(self, length, start, end):
-        self.dimensions = {"time": np.arange(start, end, length)}
-        self.last_end = int(self.dimensions["time"][-1]) + length
+    def __init__(self, length, start, end, noleap):
+        edges = np.arange(start, end + length + 1, length)
+        if noleap and (DAY % length or start % length):
+            edges = np.append(start, from_noleap(edges[1:] - start + to_noleap(start)))
+        self.dimensions = {"time": edges[edges < end]}
+        self.last_end = int(edges[edges >= end][0])
 
     def assign(self, times):
         return np.searchsorted(self.dimensions["time"], times, side="right") - 1

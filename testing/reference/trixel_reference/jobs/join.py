@@ -26,6 +26,7 @@ class Join:
     by_bounds: bool = False
     backward: bool = False
     within: int = 0
+    noleap: bool = False  # whether lengths of time pass over 29 February
     millimetres: int = 0
     level: int = 0
     shifts: tuple = ()  # (rows north, columns east), for window and offset
@@ -60,6 +61,7 @@ def _parse_time(join, document, driver):
         require(join.dataset.has_bounds and not join.backward, "'within: bounds' needs time bounds and no direction")
     else:
         join.within = parse_duration(document.get("within", "0s"))
+        join.noleap = driver.noleap and partner.noleap
 
 
 def _parse_space(join, document, driver):
@@ -74,6 +76,8 @@ def _parse_space(join, document, driver):
         join.millimetres = millimetres(number(document["km"], "km"))
     else:
         require(grid and grid == driver.grid, f"{join.match!r} works in the driving rectilinear grid")
+        for key, name in (("rows", "lat"), ("columns", "lon")):
+            require(not document[key] or grid.touches_next(name).all(), f"the grid has gaps between its {key}")
         if join.match == "window":
             join.shifts = grid.window(whole(document["rows"], "rows", 0), whole(document["columns"], "columns", 0))
         else:

@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
+from ..calendars import to_noleap
 from ..cells import Unit
 from ..geometry.grid import NOWHERE
 from ..geometry.htm import trixel_ids
@@ -85,6 +86,8 @@ def _may_be_eligible(join, drivers, unit):
         return True
     if join.by_bounds and not unit.bounds:
         return False
+    if join.noleap:
+        return True
     first, last = unit.bounds if join.by_bounds else (unit.span[0] - join.within, unit.span[1] + join.within)
     return first <= drivers.unit.span[1] and drivers.unit.span[0] - drivers.shift <= last
 
@@ -95,7 +98,12 @@ def _eligible(join, drivers, pairs):
     driving = drivers.times_for(join)[pairs.drivers]
     if join.by_bounds:
         return (pairs.unit.bounds[0] <= driving) & (driving < pairs.unit.bounds[1])
-    return (driving - join.within <= pairs.times) & (pairs.times <= driving + (0 if join.backward else join.within))
+    later = _later(join, driving, pairs.times)
+    return (-join.within <= later) & (later <= (0 if join.backward else join.within))
+
+
+def _later(join, driving, times):
+    return to_noleap(times) - to_noleap(driving) if join.noleap else times - driving
 
 
 def _near_in_space(join, drivers, unit):
@@ -126,7 +134,7 @@ def _best(join, drivers, candidates):
     """Keeps each driver's first pair in order of preference. Units come sorted, so granules are in order of name."""
 
     def preferences(unit_number, pairs):
-        in_time = [np.abs(pairs.times - drivers.times_for(join)[pairs.drivers]), pairs.times]
+        in_time = [np.abs(_later(join, drivers.times_for(join)[pairs.drivers], pairs.times)), pairs.times]
         if join.match == "cell":
             return [pairs.drivers, *in_time]
         partners = pairs.unit.positions[pairs.cells]

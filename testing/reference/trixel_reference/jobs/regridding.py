@@ -9,8 +9,9 @@ import scipy.sparse
 
 from ..cells import Schema
 from ..errors import require
+from ..geometry.bounds import Edges
 from ..geometry.grid import Grid
-from ..geometry.sphere import POLE, TURN, Positions, microdegrees, wrap
+from ..geometry.sphere import TURN, Positions, microdegrees, wrap
 from .functions import FUNCTIONS
 from .grid_groups import GridCells, parse_grid
 from .region import Region
@@ -28,10 +29,10 @@ def parse_regrid(group: dict, driver: Schema, region: Region, folder: Path, find
     require("grid" in group and method in ("nearest", "bilinear", "conservative"), "there is no such regridding")
     target = parse_grid(group["grid"], driver, region, find_dataset)
     require(isinstance(target, GridCells), "'regrid' needs a rectilinear grid")
-    rows = _row_shares(method, grid, target.grid.rows, target.grid.row_edges)
-    columns = _column_shares(method, grid, target.grid.columns, target.grid.column_edges)
+    rows = _row_shares(method, grid, target.grid.rows, target.grid.extents("lat"))
+    columns = _column_shares(method, grid, target.grid.columns, target.grid.extents("lon"))
     groups = Weighted(grid, target.dimensions, scipy.sparse.kron(rows, columns, format="csr")[target.picked])
-    groups.extents = target.extents
+    groups.extents, groups.first_column = target.extents, target.first_column
     return groups
 
 
@@ -61,42 +62,44 @@ def _points(source: dict | str, folder: Path) -> Positions:
     return Positions(latitudes, wrap(longitudes))
 
 
-def _row_shares(method: str, grid: Grid, centres: np.ndarray, edges: np.ndarray | None = None) -> np.ndarray:
+def _row_shares(method: str, grid: Grid, centres: np.ndarray, edges: Edges | None = None) -> np.ndarray:
     if method == "nearest":
-        return _holds(grid.row_edges, 2 * centres)
+        return _holds((grid.row_edges[:-1], grid.row_ends), 2 * centres)
     if method == "bilinear":
-        return _linear(grid.rows, centres)
-    south, north = _overlaps(grid.row_edges.clip(-2 * POLE, 2 * POLE), edges.clip(-2 * POLE, 2 * POLE))
+        return _linear(grid.rows, centres, grid.touches_next("lat"))
+    south, north = _overlaps(grid.extents("lat"), edges)
     sines = [FUNCTIONS["sin", 1](FUNCTIONS["radians", 1](edge / 2 / 1e6)) for edge in (south, north)]
     return np.where(south < north, np.maximum(sines[1] - sines[0], 0), 0)
 
 
-def _column_shares(method: str, grid: Grid, centres: np.ndarray, edges: np.ndarray | None = None) -> np.ndarray:
+def _column_shares(method: str, grid: Grid, centres: np.ndarray, edges: Edges | None = None) -> np.ndarray:
     turns = np.arange(-2, 3) * TURN
     if method == "nearest":
-        return sum(_holds(grid.column_edges, 2 * (centres + turn)) for turn in turns)
+        return sum(_holds(grid.extents("lon"), 2 * (centres + turn)) for turn in turns)
     if method == "conservative":
-        overlaps = (_overlaps(grid.column_edges, edges + 2 * turn) for turn in turns)
+        overlaps = (_overlaps(grid.extents("lon"), np.add(edges, 2 * turn)) for turn in turns)
         return sum(np.maximum(east - west, 0) for west, east in overlaps) / 2 / 1e6
     centres = grid.columns[0] + (centres - grid.columns[0]) % TURN
     if not grid.closed:
-        return _linear(grid.columns, centres)
-    shares = _linear(np.append(grid.columns, grid.columns[0] + TURN), centres)
+        return _linear(grid.columns, centres, grid.touches_next("lon"))
+    shares = _linear(
+        np.append(grid.columns, grid.columns[0] + TURN), centres, np.append(grid.touches_next("lon"), True)
+    )
     shares[:, 0] += shares[:, -1]
     return shares[:, :-1]
 
 
-def _holds(edges: np.ndarray, places: np.ndarray) -> np.ndarray:
-    return 1.0 * ((edges[:-1] <= places[:, None]) & (places[:, None] < edges[1:]))
+def _holds(edges: Edges, places: np.ndarray) -> np.ndarray:
+    return 1.0 * ((edges[0] <= places[:, None]) & (places[:, None] < edges[1]))
 
 
-def _linear(lines: np.ndarray, centres: np.ndarray) -> np.ndarray:
+def _linear(lines: np.ndarray, centres: np.ndarray, touches_next: np.ndarray) -> np.ndarray:
     a, b, y = lines[:-1], lines[1:], centres[:, None]
-    shares, is_between = 1.0 * (lines == y), (a < y) & (y < b)
+    shares, is_between = 1.0 * (lines == y), (a < y) & (y < b) & touches_next
     shares[:, :-1] += np.where(is_between, (b - y) / (b - a), 0)
     shares[:, 1:] += np.where(is_between, (y - a) / (b - a), 0)
     return shares
 
 
-def _overlaps(edges: np.ndarray, target_edges: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    return np.maximum(edges[:-1], target_edges[:-1, None]), np.minimum(edges[1:], target_edges[1:, None])
+def _overlaps(edges: Edges, target_edges: Edges) -> tuple[np.ndarray, np.ndarray]:
+    return np.maximum(edges[0], target_edges[0][:, None]), np.minimum(edges[1], target_edges[1][:, None])

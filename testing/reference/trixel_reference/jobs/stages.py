@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from ..calendars import to_noleap
 from ..cells import Description, Schema, Unit
 from ..errors import require
 from ..geometry.grid import Grid
@@ -73,14 +74,15 @@ class Stage:
         further |= {name: tuple(values) for name, values in job.space_groups.dimensions.items() if name == "region"}
         variables = {name: Description(None, further, sampling=_sampling(job, name)) for name in job.entries}
         calendar = job.driver.schema.calendar if "time" in periods else None
+        noleap = bool(calendar) and job.driver.schema.noleap
         if "x" in job.space_groups.dimensions:
-            self.schema = replace(job.driver.schema, calendar=calendar, variables=variables)
+            self.schema = replace(job.driver.schema, calendar=calendar, variables=variables, noleap=noleap)
             self.map_size, self.groups = self.schema.placed.size, np.flatnonzero(self.schema.placed)
         else:
             grid, order = _grid_of(job.space_groups)
             rows, columns = np.divmod(np.arange(grid.height * grid.width), grid.width)
             positions = Positions(grid.rows[rows], wrap(grid.columns[columns]))
-            self.schema = Schema("rectilinear", calendar, variables, grid, positions)
+            self.schema = Schema("rectilinear", calendar, variables, grid, positions, noleap=noleap)
             self.map_size, self.groups = len(rows), rows * grid.width + order[columns]
         by_step = isinstance(job.time_groups, Steps)
         self.has_bounds = job.driver.has_bounds if by_step else bool(calendar)
@@ -101,6 +103,7 @@ class Stage:
                     {name: each[step] for name, each in values.items()},
                 )
                 for step, (time, bounds) in enumerate(self._steps(snapshot))
+                if not self._is_leap_day(bounds)
             ]
         return self.computed[snapshot]
 
@@ -108,6 +111,10 @@ class Stage:
         further = [size for name, size in zip(dimensions, values.shape, strict=True) if name in self._further()]
         values = values.reshape(len(values) if self.schema.calendar else 1, *further, self.map_size)
         return np.moveaxis(values[..., self.groups], -1, 1)
+
+    def _is_leap_day(self, bounds: tuple | None) -> bool:
+        is_period = self.schema.noleap and not isinstance(self.job.time_groups, Steps)
+        return is_period and to_noleap(bounds[0]) == to_noleap(bounds[1])
 
     def _further(self) -> dict:
         return next(iter(self.schema.variables.values())).further
@@ -129,13 +136,14 @@ def _grid_of(groups: Any) -> tuple[Grid, np.ndarray]:
         groups.extents(name) if name in groups.dimensions else _WHOLE[name] for name in ("lat", "lon")
     )
     after_gaps = np.flatnonzero((west - np.roll(east, 1)) % (2 * TURN))
-    require(len(after_gaps) <= 1, "the columns are in two pieces")
-    if len(after_gaps):
+    if len(after_gaps) and getattr(groups, "first_column", None):
+        first = groups.first_column()
+    elif len(after_gaps):
+        require(len(after_gaps) == 1, "the columns are in two pieces")
         first = after_gaps[0]
     else:
         first = np.lexsort([wrap(columns), -((columns - np.roll(columns, 1)) % TURN)])[0]
     order = np.roll(np.arange(len(columns)), -first)
     centres = wrap(columns[first]) + (columns[order] - columns[first]) % TURN
-    column_edges = 2 * centres[0] - (2 * columns[first] - west[first]) + np.cumsum([0, *(east - west)[order]])
-    row_edges = np.append(south, north[-1] + (north[-1] == 2 * POLE))
-    return Grid.with_edges(rows, centres, row_edges, column_edges), order
+    west, east = (2 * centres + (edges - 2 * columns)[order] for edges in (west, east))
+    return Grid.with_edges(rows, centres, south, north + (north == 2 * POLE), west, east), order

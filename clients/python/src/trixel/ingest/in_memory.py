@@ -3,6 +3,7 @@
 import math
 import re
 import uuid
+import warnings
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeAlias
@@ -89,6 +90,14 @@ def _read(
         is_timeless=known.timing == "TIMELESS" if known else bool(options.get("timeless")),
         is_swath=bool(options.get("swath") or (known and known.reader_options.get("swath") == "true")),
     )
+    if positions.stray_bounds:
+        raise conventions.Unusual(f"its bounds '{positions.stray_bounds}' do not enclose their cells")
+    if known and not known.HasField("is_noleap") and positions.schema.is_noleap:
+        warnings.warn(
+            f"Dataset '{known.name}' is from an earlier release, so jobs count 29 February, which the noleap calendar"
+            " lacks. To mend that, create it again.",
+            stacklevel=2,
+        )
     check_granule(granule, is_swath=positions.schema.HasField("swath"))
     names = _names(known, options, variables.names_in(positions))
     stored = known.variables if known else ()

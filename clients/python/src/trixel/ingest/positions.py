@@ -45,15 +45,18 @@ class Positions:
             raise unfit(f"it has no variable '{absent.pop()}'")
         self.data = data
         self.schema = DatasetProto(timing="TIMELESS" if is_timeless else "INSTANTS", calendar="STANDARD")
+        self.schema.is_noleap = False
         self.space = tuple(dict.fromkeys(data[self.latitude].dims + data[self.longitude].dims))
         self.dimensions = self.space
         self.per_cell: dict[str, NDArray[Any]] = {}
         self.steps: Integers = np.zeros(1, np.int64)
         self.bounds: Integers = np.zeros(0, np.int64)
         self.lost_bounds = ""
+        self.stray_bounds = ""
         if self.time is not None:
             calendar = getattr(next(iter(data[self.time].values.flat), None), "calendar", "")
             self.schema.calendar = _OWN_CALENDARS.get(calendar, "STANDARD")
+            self.schema.is_noleap = calendar == "noleap"
         if self.time is not None and (is_swath or {*data[self.time].dims} & {*self.space}):
             self._find_swath()
         else:
@@ -99,6 +102,23 @@ class Positions:
         self._reorder(self.space[1], eastward)
         self.schema.rectilinear.latitudes.extend(rows[northward].tolist())
         self.schema.rectilinear.longitudes.extend(columns[eastward].tolist())
+        self.schema.rectilinear.row_bounds.extend(self._offsets(self.data[self.latitude]))
+        self.schema.rectilinear.column_bounds.extend(self._offsets(self.data[self.longitude]))
+
+    def _offsets(self, axis: xr.DataArray) -> list[int]:
+        """Each centre's lower and upper bound, less itself. Bounds that do not enclose theirs are `stray_bounds`."""
+        name = axis.attrs.get("bounds", axis.encoding.get("bounds"))
+        if name not in self.data.variables or axis.dims[0] not in self.data[name].dims:
+            return []
+        bounds = self.data[name].transpose(*axis.dims, ...)
+        if bounds.shape != (axis.size, 2) or not (abs(np.diff(bounds.values)) > 0).any():
+            return []
+        offsets = np.sort((_axis(bounds.fillna(0)) - _axis(axis)[:, None] + HALF_TURN) % TURN - HALF_TURN)
+        lower, upper = offsets.T
+        if bounds.isnull().any() or ((lower == upper) | (lower > 0) | (upper < 0)).any():
+            self.stray_bounds = name
+            return []
+        return [int(offset) for offset in offsets.flat]
 
     def _find_steps(self) -> None:
         time = self.data[self.time]

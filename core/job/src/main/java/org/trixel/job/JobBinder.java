@@ -73,12 +73,13 @@ final class JobBinder {
                 FormulaReader.read(spec.get("running"), spec.get("where"), by.keys(), spec.get("compute"), names);
 
         StampRule stamps = stampRule(driver, aliases, formulas);
+        Set<String> exchanging = exchangingAliases();
         List<Join> joins = new ArrayList<>();
         spec.get("join")
                 .members()
                 .forEach((alias, field) ->
                         joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)), stamps)
-                                .read(alias, formulas.layersOf(joins.size()))));
+                                .read(alias, formulas.layersOf(joins.size()), exchanging.contains(alias))));
 
         Optional<Dataset> grid = spec.get("group")
                 .get("grid")
@@ -105,7 +106,7 @@ final class JobBinder {
         }
         checkNamesInResult(grouping);
         spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));
-        return new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
+        return new Job(spec, driver, joins, grid, inputs, exchanging, formulas, grouping);
     }
 
     private void checkNamesInResult(Grouping grouping) {

@@ -14,6 +14,8 @@ import org.trixel.job.group.CalendarPeriods;
 import org.trixel.job.group.FixedPeriods;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.job.group.TimeGroups;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.error.TrixelException;
@@ -79,9 +81,7 @@ public record SavedJob(Stage stage, String fingerprint) {
             long end = own.range().end();
             if (arePeriods(own)) {
                 // The outermost periods are the steps that are saved.
-                if (own instanceof FixedPeriods
-                        && periods.isEmpty()
-                        && (start - origin) % own.stretchAround(start).length() != 0) {
+                if (own instanceof FixedPeriods fixed && periods.isEmpty() && !fixed.isInStepWith(origin)) {
                     throw partOfAPeriod(job, own, origin);
                 }
                 periods.add(own);
@@ -135,7 +135,12 @@ public record SavedJob(Stage stage, String fingerprint) {
 
     /** Whether its result can be stored in a dataset. One that an earlier release saved may lack some marks of its values. */
     public boolean fits(Schema stored) {
-        return withoutMarks(stored).equals(withoutMarks(stage.dataset().schema()));
+        Schema own = stage.dataset().schema();
+        return withoutMarks(stored).equals(withoutMarks(own))
+                && stored.isNoleap() == own.isNoleap()
+                && (!(stored.geometry() instanceof RectilinearGrid one
+                                && own.geometry() instanceof RectilinearGrid other)
+                        || GridExtents.of(one).isAbout(GridExtents.of(other)));
     }
 
     /** For a schema that it {@link #fits}. */

@@ -35,6 +35,8 @@ import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.NoleapTime;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -89,7 +91,14 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
                         samplingOf(entry, job)))
                 .toList();
         Schema schema = new Schema(
-                grid.grid(), timingOf(job), job.driver().schema().calendar(), variables, marks.accumulation());
+                grid.grid(),
+                timingOf(job),
+                job.driver().schema().calendar(),
+                variables,
+                marks.accumulation(),
+                job.driver().schema().isNoleap() && timingOf(job) != Schema.Timing.TIMELESS
+                        ? Schema.LeapDays.NONE
+                        : Schema.LeapDays.UNSTATED);
         Map<String, Map<String, Object>> names = entries.stream()
                 .collect(Collectors.toMap(
                         ResultLayout.Entry::name,
@@ -187,14 +196,26 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
 
     /** The steps whose times lie in a range. */
     public IntStream stepsIn(TimeRange times) {
-        return IntStream.range(stepsBefore(times.start()), stepsBefore(times.end()));
+        return IntStream.range(stepsBefore(times.start()), stepsBefore(times.end()))
+                .filter(this::exists);
+    }
+
+    /** A period within a 29 February keeps its number, but is no step of a {@code noleap} dataset. */
+    public boolean exists(int step) {
+        if (!dataset.schema().isNoleap() || job.timeGroups() instanceof StepPeriods) {
+            return true;
+        }
+        TimeRange period = step(step).bounds();
+        return NoleapTime.between(period.start(), period.end()) > 0;
     }
 
     /** At least the steps in which a join may find partners for driving cells with these stamps. */
     public IntStream stepsFor(Join join, TimeRange stamps) {
         TimeRange times = join.eligibility().stamps().timesOf(stamps);
-        int before = Math.max(0, stepsBefore(times.start() + 1) - 1);
-        return switch (join.eligibility()) {
+        // The closest step may lie beyond a day that has none.
+        TimeRange closest = times.widenedBy(dataset.schema().isNoleap() ? Calendar.DAY_MILLIS : 0);
+        int before = Math.max(0, stepsBefore(closest.start() + 1) - 1);
+        IntStream found = switch (join.eligibility()) {
             case TimeEligibility.Always _ -> IntStream.of(0);
             case TimeEligibility.Bounds _ -> {
                 // The bounds of stored steps may overlap, and be of any length.
@@ -208,9 +229,10 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
                 int end = stepsBefore(within.latest(times.end()));
                 yield join.match() instanceof Match.Reducing
                         ? IntStream.range(first, end)
-                        : IntStream.range(Math.max(first, before), Math.min(end, stepsBefore(times.end() - 1) + 1));
+                        : IntStream.range(Math.max(first, before), Math.min(end, stepsBefore(closest.end() - 1) + 1));
             }
         };
+        return found.filter(this::exists);
     }
 
     public Field fieldOf(int layer, int step) {

@@ -153,11 +153,13 @@ public final class ResultWire {
             case ResultAxis.Latitude latitude ->
                 message.getLatitudeBuilder()
                         .addAllValues(Doubles.asList(latitude.degrees()))
-                        .setWidth(latitude.width());
+                        .setWidth(latitude.width())
+                        .addAllReaches(Ints.asList(latitude.reaches()));
             case ResultAxis.Longitude longitude ->
                 message.getLongitudeBuilder()
                         .addAllValues(Doubles.asList(longitude.degrees()))
-                        .setWidth(longitude.width());
+                        .setWidth(longitude.width())
+                        .addAllReaches(Ints.asList(longitude.reaches()));
             case ResultAxis.Regions regions ->
                 message.getRegionsBuilder().addAllNames(regions.names()).setSha256(regions.sha256());
             case ResultAxis.Values values ->
@@ -199,11 +201,13 @@ public final class ResultWire {
             case LATITUDE ->
                 new ResultAxis.Latitude(
                         Doubles.toArray(axis.getLatitude().getValuesList()),
-                        axis.getLatitude().getWidth());
+                        axis.getLatitude().getWidth(),
+                        Ints.toArray(axis.getLatitude().getReachesList()));
             case LONGITUDE ->
                 new ResultAxis.Longitude(
                         Doubles.toArray(axis.getLongitude().getValuesList()),
-                        axis.getLongitude().getWidth());
+                        axis.getLongitude().getWidth(),
+                        Ints.toArray(axis.getLongitude().getReachesList()));
             case REGIONS ->
                 new ResultAxis.Regions(
                         List.copyOf(axis.getRegions().getNamesList()),

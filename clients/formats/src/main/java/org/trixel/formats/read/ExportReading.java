@@ -120,7 +120,8 @@ record ExportReading(ArrayFile file, ExportNote note) {
                         .toList(),
                 Optional.of(note.accumulationMillis())
                         .filter(millis -> millis > 0)
-                        .map(Accumulation::new));
+                        .map(Accumulation::new),
+                found.leapDays());
     }
 
     /** Gives a new dataset the running totals of the old, and refuses options that would be passed over. */

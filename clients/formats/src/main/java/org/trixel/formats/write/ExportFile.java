@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class ExportFile implements CellSink.Sheet {
     private final Room latitudes;
     private final Room longitudes;
     private final @Nullable Room times;
+    private final LongUnaryOperator inOwnCalendar;
 
     static ExportFile create(Path path, ExportHeader header, long maxFixedBytes) throws IOException {
         long size =
@@ -117,6 +119,7 @@ final class ExportFile implements CellSink.Sheet {
         }
         latitudes = roomOf(header.coordinates.get("latitude"));
         longitudes = roomOf(header.coordinates.get("longitude"));
+        inOwnCalendar = header::inOwnCalendar;
         times = header.dataset.schema().geometry() instanceof Geometry.Swath
                 ? roomOf(header.coordinates.get("time"))
                 : null;
@@ -131,7 +134,7 @@ final class ExportFile implements CellSink.Sheet {
         bytes.set(NUMBER, offsetOf(latitudes, cell), latitude / 1e6);
         bytes.set(NUMBER, offsetOf(longitudes, cell), longitude / 1e6);
         if (times != null) {
-            bytes.set(NUMBER, offsetOf(times, cell), (double) time);
+            bytes.set(NUMBER, offsetOf(times, cell), (double) inOwnCalendar.applyAsLong(time));
         }
     }
 

@@ -15,20 +15,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.trixel.formats.export.ExportNote;
+import org.trixel.mesh.Microdegrees;
 import org.trixel.model.cells.CellSink;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Accumulation;
+import org.trixel.model.dataset.AxisBounds;
+import org.trixel.model.dataset.AxisEdges;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Restart;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.SnapshotName;
+import org.trixel.model.time.NoleapTime;
 
 /** The names, dimensions and attributes of one exported file, in CF's terms. Every array is float64. */
 final class ExportHeader {
@@ -118,7 +124,35 @@ final class ExportHeader {
         boolean hasAxes = dataset.schema().geometry() instanceof RectilinearGrid;
         addPosition("latitude", latitude, "degrees_north", hasAxes ? axes.subList(0, 1) : axes, layout.latitudes());
         addPosition("longitude", longitude, "degrees_east", hasAxes ? axes.subList(1, 2) : axes, layout.longitudes());
+        if (dataset.schema().geometry() instanceof RectilinearGrid grid && grid.rows() > 1 && grid.columns() > 1) {
+            GridExtents extents = GridExtents.of(grid);
+            if (!grid.hasUsualRows()) {
+                addBounds(entries.get(0), layout.latitudes(), extents::rowOf, extents.rows(), grid.rowBounds());
+            }
+            if (!grid.hasUsualColumns()) {
+                addBounds(
+                        entries.get(1), layout.longitudes(), extents::columnOf, extents.columns(), grid.columnBounds());
+            }
+        }
         return axes;
+    }
+
+    /** The files' own; or a saved result's edges, rounded so that they hold the same positions. */
+    private void addBounds(Entry axis, int[] centres, IntUnaryOperator lineOf, AxisEdges edges, AxisBounds own) {
+        double[] bounds = new double[2 * centres.length];
+        for (int index = 0; index < centres.length; index++) {
+            int line = lineOf.applyAsInt(centres[index]);
+            int before = Math.floorMod(2L * centres[index] - edges.start(line), 2 * Microdegrees.FULL_TURN);
+            int after = edges.end(line) - edges.start(line) - before;
+            int lower = own.isGiven() ? own.offsets()[2 * line] : -before / 2;
+            int upper = own.isGiven() ? own.offsets()[2 * line + 1] : Math.ceilDiv(after, 2);
+            bounds[2 * index] = (centres[index] + lower) / 1e6;
+            bounds[2 * index + 1] = (centres[index] + upper) / 1e6;
+        }
+        String name = unused(axis.name() + "_bounds");
+        axis.attributes().put("bounds", name);
+        entries.add(new Entry(
+                name, List.of(axis.axes().getFirst(), new Axis(unused(axis.name() + "_sides"), 2)), Map.of(), bounds));
     }
 
     private void addPosition(String role, String name, String units, List<Axis> axes, int[] microdegrees) {
@@ -143,12 +177,7 @@ final class ExportHeader {
         Axis steps = new Axis(unused("time"), layout.units().size());
         coordinates.put("time", steps.name());
         Map<String, Object> attributes = new TreeMap<>(Map.of(
-                "standard_name",
-                "time",
-                "units",
-                "milliseconds since 1970-01-01",
-                "calendar",
-                schema.calendar().cfName()));
+                "standard_name", "time", "units", "milliseconds since 1970-01-01", "calendar", schema.calendarName()));
         if (schema.geometry() instanceof Geometry.Swath) {
             entries.add(new Entry(steps.name(), plane, attributes, new double[0]));
             return List.of();
@@ -167,10 +196,16 @@ final class ExportHeader {
         return List.of(steps);
     }
 
+    /** A stored time, as the file counts it. */
+    long inOwnCalendar(long time) {
+        return dataset.schema().isNoleap() ? NoleapTime.fromStandard(time) : time;
+    }
+
     private double[] ofSteps(Function<IngestUnit.Step, LongStream> times) {
         return layout.units().stream()
                 .map(IngestUnit.Step.class::cast)
                 .flatMapToLong(times)
+                .map(this::inOwnCalendar)
                 .asDoubleStream()
                 .toArray();
     }

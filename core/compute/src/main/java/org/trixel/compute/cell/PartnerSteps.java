@@ -65,7 +65,7 @@ public final class PartnerSteps {
         if (before == NONE || after == NONE) {
             return Math.max(before, after);
         }
-        return time - times[before] <= times[after] - time ? before : after;
+        return eligibility.distance(time, times[before]) <= eligibility.distance(time, times[after]) ? before : after;
     }
 
     /** All eligible steps, in no order, or any {@code max} of them. */

@@ -100,7 +100,7 @@ public final class JoinMatchers {
     private static List<Patch> inReach(Job job, Join join, long millimetres, TileInput input) {
         Box region = TrixelCover.around(job.region(), millimetres);
         TimeRange time = join.eligibility() instanceof TimeEligibility.Within within
-                ? job.time().widenedBy(within.millis())
+                ? job.time().widenedBy(within.reachMillis())
                 : TimeRange.ALWAYS;
         boolean isTimeless = join.dataset().schema().isTimeless();
         return input.partnersOf(join).stream()

@@ -239,7 +239,7 @@ final class DayReuse {
         for (Join join : job.joins()) {
             if (join.eligibility() instanceof TimeEligibility.Within within) {
                 TimeRange reached =
-                        job.grouping().stamps().stampsOf(day.times()).widenedBy(within.millis());
+                        job.grouping().stamps().stampsOf(day.times()).widenedBy(within.reachMillis());
                 partners.put(
                         join.alias(),
                         tile.partnersOf(join).stream()

@@ -114,7 +114,7 @@ final class TileReuse implements TileWork {
         }
         Map<TimeRange, List<Box>> reached = new HashMap<>();
         driving.forEach(
-                patch -> reached.computeIfAbsent(patch.times().widenedBy(within.millis()), _ -> new ArrayList<>())
+                patch -> reached.computeIfAbsent(patch.times().widenedBy(within.reachMillis()), _ -> new ArrayList<>())
                         .add(JoinMatchers.reachAround(patch.extent(), join)));
         return all.stream().filter(partner -> isWithin(partner, reached)).toList();
     }

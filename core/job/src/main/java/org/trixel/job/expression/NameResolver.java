@@ -75,7 +75,10 @@ public final class NameResolver {
         Optional<TimeField> field = TimeField.named(name);
         if (field.isPresent()) {
             calendarFor(name, place);
-            return new Expression.OfTime(field.get());
+            boolean isNoleap =
+                    requireNonNull(datasets.get(aliases.getFirst())).schema().isNoleap();
+            return new Expression.OfTime(
+                    isNoleap && field.get() == TimeField.DAYS_IN_MONTH ? TimeField.DAYS_IN_NOLEAP_MONTH : field.get());
         }
         if (running.contains(name)) {
             return new Expression.Running(running.indexOf(name));

@@ -1,5 +1,6 @@
 package org.trixel.job.expression;
 
+import java.time.Month;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -14,6 +15,8 @@ public enum TimeField {
     MINUTE,
     DAY_OF_YEAR,
     DAYS_IN_MONTH,
+    /** What {@code days_in_month} stands for in a {@code noleap} dataset. No formula names it. */
+    DAYS_IN_NOLEAP_MONTH,
     /** The day of the year, less 1 from 29 February on in a year of 366 days. */
     DAY_OF_365,
     /** Days since 1970-01-01. */
@@ -23,7 +26,9 @@ public enum TimeField {
     private static final long MINUTE_MILLIS = 60_000;
 
     static Optional<TimeField> named(String name) {
-        return Stream.of(values()).filter(field -> field.label().equals(name)).findFirst();
+        return Stream.of(values())
+                .filter(field -> field != DAYS_IN_NOLEAP_MONTH && field.label().equals(name))
+                .findFirst();
     }
 
     /** As a formula writes it. */
@@ -43,6 +48,7 @@ public enum TimeField {
                 Calendar.Date date = calendar.dateOf(time);
                 yield calendar.daysIn(date.year(), date.month());
             }
+            case DAYS_IN_NOLEAP_MONTH -> Month.of(calendar.dateOf(time).month()).minLength();
             case DAY_OF_365 -> {
                 int day = calendar.dayOfYear(time);
                 boolean isLeapYear = calendar.daysIn(calendar.dateOf(time).year(), 2) == 29;

@@ -135,6 +135,13 @@ public final class GridCells implements GroupLattice {
         double[] longitudes = new double[columns];
         Arrays.setAll(latitudes, row -> Microdegrees.toDegrees(grid.latitude(firstRow + row)));
         Arrays.setAll(longitudes, column -> Microdegrees.toDegrees(west + fromWest(gridColumn(column))));
-        return named(List.of(new ResultAxis.Latitude(latitudes, 0), new ResultAxis.Longitude(longitudes, 0)));
+        boolean needsBounds = grid.hasBounds() || extents.hasGapsBetweenRows() || extents.hasGapsBetweenColumns();
+        return named(List.of(
+                new ResultAxis.Latitude(
+                        latitudes, 0, needsBounds ? reaches(/* ofRows= */ true).toArray() : new int[0]),
+                new ResultAxis.Longitude(
+                        longitudes,
+                        0,
+                        needsBounds ? reaches(/* ofRows= */ false).toArray() : new int[0])));
     }
 }

@@ -48,7 +48,7 @@ public final class TimeGroupReader {
             }
             case String length
             when LENGTH.matcher(length).matches() ->
-                new FixedPeriods(time.parsed(Durations::parse).toMillis(), calendar, range);
+                FixedPeriods.of(time.parsed(Durations::parse).toMillis(), driver.schema(), range);
             default ->
                 throw time.refusal(
                         "'%s' is unknown. Use one of hour, day, month, season, year, hour_of_day, day_of_year, month_of_year"

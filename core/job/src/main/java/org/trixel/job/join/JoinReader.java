@@ -8,6 +8,7 @@ import org.trixel.mesh.Distance;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Durations;
@@ -30,11 +31,46 @@ public final class JoinReader {
         this.stamps = stamps;
     }
 
-    public Join read(String alias, int[] layers) {
+    /** @param exchangesHalo whether it, or its job, says {@code halo: exchange} */
+    public Join read(String alias, int[] layers, boolean exchangesHalo) {
         YieldPoint.offer();
         Match match = match();
         checkTimesAreComparable();
-        return new Join(alias, partner, match, eligibility(match), layers);
+        checkPassesNoGap(match);
+        return new Join(alias, partner, match, inModelTime(eligibility(match), exchangesHalo), layers);
+    }
+
+    /** Where the halo is too narrow for that, a job is admitted only if it would change nothing: see {@code LeapDayReaches}. */
+    private TimeEligibility inModelTime(TimeEligibility eligibility, boolean exchangesHalo) {
+        return eligibility instanceof TimeEligibility.Within within
+                        && within.millis() > 0
+                        && Stream.of(driver.schema(), partner.schema())
+                                .allMatch(schema -> schema.isNoleap() && schema.geometry() instanceof Geometry.Grid)
+                        && (exchangesHalo
+                                || partner.halo().millis()
+                                        >= within.passingLeapDays().reachMillis())
+                ? within.passingLeapDays()
+                : eligibility;
+    }
+
+    /** Across a gap, the next row may be a thinned grid's neighbour, or lie at the other end of the Earth. */
+    private void checkPassesNoGap(Match match) {
+        switch (match) {
+            case Match.Window window -> checkPassesNoGap(window.rows(), window.columns());
+            case Match.Offset offset -> checkPassesNoGap(offset.rows(), offset.columns());
+            case Match.Cell _, Match.Nearest _, Match.Radius _, Match.InTrixel _ -> {}
+        }
+    }
+
+    private void checkPassesNoGap(int rows, int columns) {
+        GridExtents extents = GridExtents.of((RectilinearGrid) partner.schema().geometry());
+        boolean ofRows = rows != 0 && extents.hasGapsBetweenRows();
+        if (ofRows || (columns != 0 && extents.hasGapsBetweenColumns())) {
+            throw field.refusal(
+                    "the bounds of '%s' leave gaps between its %s, so those are not all neighbours. Use 'radius' or"
+                            + " 'nearest', or a stage for each part; or create the dataset with --ignore and its bounds' names.",
+                    partner.name(), ofRows ? "rows" : "columns");
+        }
     }
 
     private Match match() {

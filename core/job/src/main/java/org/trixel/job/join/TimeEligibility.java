@@ -1,6 +1,8 @@
 package org.trixel.job.join;
 
 import org.trixel.job.group.StampRule;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.NoleapTime;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -23,15 +25,42 @@ public sealed interface TimeEligibility {
         return StampRule.AS_STAMPED;
     }
 
-    /** At most {@code millis} away, and not later than the driving cell if {@code isBackward}. */
-    record Within(long millis, boolean isBackward) implements TimeEligibility {
+    /** How far apart two times are, to tell which of two partners is the closer. */
+    default long distance(long time, long other) {
+        return Math.abs(other - time);
+    }
+
+    /**
+     * At most {@code millis} away, and not later than the driving cell if {@code isBackward}.
+     *
+     * @param passesLeapDays whether a 29 February does not count. Only joins of two grids may have it.
+     */
+    record Within(long millis, boolean isBackward, boolean passesLeapDays) implements TimeEligibility {
+        private static final long LEAST_MILLIS_BETWEEN_LEAP_DAYS = 4 * 365 * Calendar.DAY_MILLIS;
+
+        public Within(long millis, boolean isBackward) {
+            this(millis, isBackward, false);
+        }
+
+        public Within passingLeapDays() {
+            return new Within(millis, isBackward, true);
+        }
+
         public long earliest(long drivingTime) {
-            return drivingTime - millis;
+            return passesLeapDays ? NoleapTime.plus(drivingTime, -millis) : drivingTime - millis;
         }
 
         /** Included. */
         public long latest(long drivingTime) {
-            return isBackward ? drivingTime : drivingTime + millis;
+            if (isBackward) {
+                return drivingTime;
+            }
+            return passesLeapDays ? NoleapTime.plus(drivingTime, millis) : drivingTime + millis;
+        }
+
+        @Override
+        public long distance(long time, long other) {
+            return Math.abs(passesLeapDays ? NoleapTime.between(time, other) : other - time);
         }
 
         @Override
@@ -41,7 +70,9 @@ public sealed interface TimeEligibility {
 
         @Override
         public long reachMillis() {
-            return millis;
+            return passesLeapDays
+                    ? millis + (1 + millis / LEAST_MILLIS_BETWEEN_LEAP_DAYS) * Calendar.DAY_MILLIS
+                    : millis;
         }
     }
 

@@ -44,6 +44,13 @@ public record Dataset(
         return new Dataset(name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata);
     }
 
+    /** As the catalog keeps it: see {@link RectilinearGrid#withoutUsualBounds}. */
+    public Dataset withoutUsualBounds() {
+        Schema kept =
+                schema.geometry() instanceof RectilinearGrid grid ? schema.with(grid.withoutUsualBounds()) : schema;
+        return new Dataset(name, kept, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata);
+    }
+
     /** Whether a widening has begun, and is neither finished nor cancelled. It may be that no node is working on it. */
     public boolean hasPendingWidening() {
         return !ingestHalo.equals(halo);

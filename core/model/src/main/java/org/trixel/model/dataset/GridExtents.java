@@ -176,6 +176,11 @@ public final class GridExtents {
         return columnEdges;
     }
 
+    /** Whether the two differ by no more than a file's bounds may be rounded. */
+    public boolean isAbout(GridExtents other) {
+        return rows().isAbout(other.rows()) && columnEdges.isAbout(other.columnEdges);
+    }
+
     public boolean hasGapsBetweenRows() {
         return rowIntervals.hasGaps();
     }

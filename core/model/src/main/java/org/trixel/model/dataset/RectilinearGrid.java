@@ -70,6 +70,10 @@ public final class RectilinearGrid implements Geometry.Grid {
         return new RectilinearGrid(latitudes, longitudes, ofRows, ofColumns);
     }
 
+    public boolean hasBounds() {
+        return rowBounds.isGiven() || columnBounds.isGiven();
+    }
+
     public AxisBounds rowBounds() {
         return rowBounds;
     }
@@ -80,7 +84,7 @@ public final class RectilinearGrid implements Geometry.Grid {
 
     /** As a dataset keeps it: without the bounds of an axis whose centres give the same extents. */
     public RectilinearGrid withoutUsualBounds() {
-        if (!rowBounds.isGiven() && !columnBounds.isGiven()) {
+        if (!hasBounds()) {
             return this;
         }
         return with(hasUsualRows() ? AxisBounds.NONE : rowBounds, hasUsualColumns() ? AxisBounds.NONE : columnBounds);

@@ -30,11 +30,22 @@ public sealed interface ResultAxis {
     /** {@code hour_of_day}, {@code day_of_year}, {@code month_of_year} or {@code y}: whole numbers from {@code first} on. */
     record Cycle(String name, int first, int length) implements ResultAxis {}
 
-    /** @param width of each row, in microdegrees, but the pole cuts the last short; 0 if they have no common one */
-    record Latitude(double[] degrees, int width) implements ResultAxis {}
+    /**
+     * @param width of each row, in microdegrees, but the pole cuts the last short; 0 if they have no common one
+     * @param reaches if the rows' extents come from bounds, how far each reaches before and after its centre, in half microdegrees
+     */
+    record Latitude(double[] degrees, int width, int[] reaches) implements ResultAxis {
+        public Latitude(double[] degrees, int width) {
+            this(degrees, width, new int[0]);
+        }
+    }
 
     /** @param width as for {@link Latitude}; the antimeridian cuts the column west of it short */
-    record Longitude(double[] degrees, int width) implements ResultAxis {}
+    record Longitude(double[] degrees, int width, int[] reaches) implements ResultAxis {
+        public Longitude(double[] degrees, int width) {
+            this(degrees, width, new int[0]);
+        }
+    }
 
     /**
      * The name of each feature, or an empty string if it has none.

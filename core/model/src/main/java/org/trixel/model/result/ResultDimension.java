@@ -62,14 +62,16 @@ public record ResultDimension(
                         latitude.degrees(),
                         "latitude",
                         "degrees_north",
-                        bands(latitude.degrees(), latitude.width(), _ -> 90));
+                        bands(latitude.degrees(), latitude.width(), _ -> 90)
+                                .or(() -> extents(latitude.degrees(), latitude.reaches())));
             case ResultAxis.Longitude longitude ->
                 degrees(
                         "lon",
                         longitude.degrees(),
                         "longitude",
                         "degrees_east",
-                        bands(longitude.degrees(), longitude.width(), west -> west < 180 ? 180 : 540));
+                        bands(longitude.degrees(), longitude.width(), west -> west < 180 ? 180 : 540)
+                                .or(() -> extents(longitude.degrees(), longitude.reaches())));
             case ResultAxis.Curvilinear cells -> whole("x", cells.length(), Type.INT, i -> i, "x");
             case ResultAxis.Regions regions ->
                 whole(REGION, regions.names().size(), Type.INT, i -> i, "index of the feature in the regions file");
@@ -142,6 +144,14 @@ public record ResultDimension(
         IntToDoubleFunction upper = i -> Math.round(centres[i] * 1e6 + width / 2.0) / 1e6;
         return Optional.of(
                 new Bounds(lower, i -> Math.min(upper.applyAsDouble(i), limit.applyAsDouble(lower.applyAsDouble(i)))));
+    }
+
+    /** In whole microdegrees, rounded so that they hold the same positions. */
+    private static Optional<Bounds> extents(double[] centres, int[] reaches) {
+        return Optional.of(new Bounds(
+                        i -> (Math.round(centres[i] * 1e6) - Math.floorDiv(reaches[2 * i], 2)) / 1e6,
+                        i -> (Math.round(centres[i] * 1e6) + Math.ceilDiv(reaches[2 * i + 1], 2)) / 1e6))
+                .filter(_ -> reaches.length > 0);
     }
 
     private static ResultDimension degrees(

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,11 +50,18 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
         if (wanted.timing() != found.timing()) {
             throw mismatch("has", describe(found.timing()), describe(wanted.timing()));
         }
-        if (wanted.calendar() != found.calendar()) {
-            throw mismatch(
-                    "has",
-                    "the calendar " + found.calendar().cfName(),
-                    wanted.calendar().cfName());
+        if (wanted.isNoleap() && found.isOfEarlierReader()) {
+            throw new TrixelException(
+                    ErrorCode.SCHEMA_MISMATCH,
+                    "Dataset '%s' has the noleap calendar, which this client cannot tell from the standard one. Upgrade"
+                            + " the client.",
+                    dataset.name());
+        }
+        if (wanted.calendar() != found.calendar() || (!wanted.isOfEarlierReader() && hasOtherLeapDays())) {
+            throw mismatch("has", "the calendar " + found.calendarName(), wanted.calendarName());
+        }
+        if (!wanted.isOfEarlierReader() && hasOtherBounds()) {
+            throw mismatch("has", "bounds in space that give its cells other extents", "those of its first file");
         }
         if (!names(wanted).equals(names(found))) {
             throw mismatch("has", "the variables " + names(found), names(wanted).toString());
@@ -62,6 +70,31 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
             compare(wanted.variables().get(index), found.variables().get(index));
         }
         wanted.accumulation().ifPresent(this::checkLengths);
+    }
+
+    /** For a dataset of an earlier release, which keeps its reading: what it passes over in this source. */
+    public Optional<String> warning() {
+        if (!dataset.schema().isOfEarlierReader() || !(hasOtherLeapDays() || hasOtherBounds())) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "Dataset '%s' is from an earlier release, so %s. To mend that, create it again and ingest its files."
+                        .formatted(
+                                dataset.name(),
+                                hasOtherLeapDays()
+                                        ? "jobs count 29 February, which its files' noleap calendar lacks"
+                                        : "its cells end midway between their centres, and not at its files' bounds"));
+    }
+
+    private boolean hasOtherLeapDays() {
+        return dataset.schema().isNoleap() != source.schema().isNoleap();
+    }
+
+    private boolean hasOtherBounds() {
+        return dataset.schema().geometry() instanceof RectilinearGrid own
+                && source.schema().geometry() instanceof RectilinearGrid other
+                && own.equals(other)
+                && own.isContradictedBy(other);
     }
 
     /** By the steps' own bounds, whatever length the source claims. */

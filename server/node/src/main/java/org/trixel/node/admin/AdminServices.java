@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Principal;
@@ -117,7 +118,7 @@ public final class AdminServices {
     }
 
     private Empty createDataset(CreateRequest request) {
-        Dataset dataset = DatasetCheck.decode(request.getDataset());
+        Dataset dataset = DatasetCheck.decode(request.getDataset()).withoutUsualBounds();
         Supplier<Dataset> check = () -> {
             maintenance.widening().checkHalo(dataset, dataset.ingestHalo(), request.getForce());
             return dataset;
@@ -127,6 +128,12 @@ public final class AdminServices {
         // An older node keeps the rest of a reading without looking at it, but would sum these.
         if (dataset.schema().variables().stream().anyMatch(Variable::holdsRunningTotals)) {
             catalog.requireFormat(7, "A dataset of running totals", timeout);
+        }
+        if (dataset.schema().isNoleap()) {
+            catalog.requireFormat(9, "A dataset in the noleap calendar", timeout);
+        }
+        if (dataset.schema().geometry() instanceof RectilinearGrid grid && grid.hasBounds()) {
+            catalog.requireFormat(9, "A grid whose bounds do not lie midway between its centres", timeout);
         }
         witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();

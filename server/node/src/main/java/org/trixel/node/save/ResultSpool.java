@@ -1,7 +1,7 @@
 package org.trixel.node.save;
 
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.DoubleBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.trixel.job.Stage;
 import org.trixel.job.group.Grouping;
 import org.trixel.model.cells.CellPositions;
@@ -34,6 +35,10 @@ final class ResultSpool implements CellSource {
     private static final int SCRATCH_SHARES = 4;
 
     private final Stage stage;
+
+    /** For each unit, its number among the stage's steps. */
+    private final int[] steps;
+
     private volatile Schema schema;
     private final FileChannel file;
     private final CheckedValues checked;
@@ -43,6 +48,7 @@ final class ResultSpool implements CellSource {
 
     ResultSpool(Stage stage, ScratchSpace scratch) {
         this.stage = stage;
+        steps = IntStream.range(0, stage.stepCount()).filter(stage::exists).toArray();
         schema = stage.dataset().schema();
         groups = stage.job().grouping().count();
         long bytes = stage.job().resultBytes(Long.MAX_VALUE);
@@ -85,7 +91,7 @@ final class ResultSpool implements CellSource {
     @Override
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         reads.incrementAndGet();
-        Stage.Field field = stage.fieldOf(layer, unit);
+        Stage.Field field = stage.fieldOf(layer, steps[unit]);
         Grouping grouping = stage.job().grouping();
         long map = ((long) field.period() * grouping.by().count() + field.category())
                 * grouping.space().count();
@@ -122,7 +128,7 @@ final class ResultSpool implements CellSource {
 
     @Override
     public List<IngestUnit> units() {
-        return Lists.transform(ContiguousSet.closedOpen(0, stage.stepCount()).asList(), stage::step);
+        return Lists.transform(Ints.asList(steps), stage::step);
     }
 
     @Override

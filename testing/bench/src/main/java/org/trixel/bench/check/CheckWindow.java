@@ -53,13 +53,13 @@ final class CheckWindow {
                             - 1;
                     cross("time", starts.length, i -> i == period, i -> calendar.format(starts[i]));
                 }
-                case ResultAxis.Latitude(double[] degrees, var _) ->
+                case ResultAxis.Latitude(double[] degrees, var _, var _) ->
                     cross(
                             "lat",
                             degrees.length,
                             i -> box.containsLatitude(Microdegrees.round(degrees[i])),
                             i -> degrees[i]);
-                case ResultAxis.Longitude(double[] degrees, var _) ->
+                case ResultAxis.Longitude(double[] degrees, var _, var _) ->
                     cross(
                             "lon",
                             degrees.length,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class ArchiveReader {
 
     private final List<Path> files;
     private final Reading given;
+    private final Set<String> warnings = ConcurrentHashMap.newKeySet();
     private @Nullable DatasetId checked;
 
     /** By file and unit, since an ingest may read a file in parts, and a part again. */
@@ -38,13 +40,20 @@ public final class ArchiveReader {
 
     public CellSource open(Path file, Dataset dataset) {
         checkSeries(dataset);
-        return FileReaders.open(
+        CellSource source = FileReaders.open(
                 file,
                 dataset,
                 given,
                 (unit, count) -> outOfRange
                         .computeIfAbsent(file, _ -> new ConcurrentHashMap<>())
                         .put(unit, count));
+        new SchemaCheck(dataset, source).warning().ifPresent(warnings::add);
+        return source;
+    }
+
+    /** What the dataset's reading passed over in the files that were opened. */
+    public List<String> warnings() {
+        return List.copyOf(warnings);
     }
 
     /** Refuses the files for what they show together. */

@@ -116,7 +116,7 @@ record DatasetView(
                     case Geometry.Swath _ -> List.of();
                 },
                 schema.timing().name().toLowerCase(Locale.ROOT),
-                schema.calendar().cfName(),
+                schema.calendarName(),
                 schema.accumulation().map(Object::toString).orElse(null),
                 variablesOf(dataset),
                 dataset.halo().millimetres() / 1e6,

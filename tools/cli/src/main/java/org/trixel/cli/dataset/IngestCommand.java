@@ -105,6 +105,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
         ArchiveReport report = mosaic
                 ? ingestMosaic()
                 : isPlain && files.size() <= FEW_FILES ? ingestFew(reader) : ingestMany(files, reader);
+        reader.warnings().forEach(warning -> terminal().note("Warning: " + warning));
         if (report.refused().isEmpty()) {
             var plain = new IngestAnswer(
                     report.version(), report.cells(), report.dropped(), report.replaced(), report.outOfRange());

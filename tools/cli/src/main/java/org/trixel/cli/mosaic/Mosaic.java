@@ -147,7 +147,7 @@ public final class Mosaic implements CellSource {
     }
 
     private static Schema on(RectilinearGrid grid, Schema schema) {
-        return new Schema(grid, schema.timing(), schema.calendar(), schema.variables());
+        return schema.with(grid);
     }
 
     @Override

@@ -138,7 +138,15 @@ public final class CfFile {
         experiment = inFile.areTimeSteps() ? SeriesAttributes.experimentOf(ofGroups.withAsides()) : Experiment.UNKNOWN;
         timeSource = coverage.map(TimeCoverage::source).orElse(frame.timeNames());
 
-        FileGeometry layout = FileGeometry.of(frame, inFile, cache);
+        FileGeometry layout = FileGeometry.of(
+                frame,
+                inFile,
+                new SpaceBounds(
+                        directory,
+                        draft,
+                        dataset.filter(Schema::isOfEarlierReader).isEmpty(),
+                        cache),
+                cache);
         Function<Reading, LayerReaders> valuesBy = reading ->
                 new LayerReaders(chosen, frame, layout.plane(), inFile.units().size(), reading, cache);
         if (isSample) {
@@ -181,7 +189,10 @@ public final class CfFile {
                 fileUnits.timing(),
                 frame.calendar(),
                 levelOrder.variables(),
-                Accumulations.lengthOf(ofOneStepEach, frame, fileUnits)));
+                Accumulations.lengthOf(ofOneStepEach, frame, fileUnits),
+                frame.isNoleap() && fileUnits.timing() != Schema.Timing.TIMELESS
+                        ? Schema.LeapDays.NONE
+                        : Schema.LeapDays.AS_IN_CALENDAR));
 
         description = new FileDescriber(file, directory, frame, packing, cache).describe(chosen);
 

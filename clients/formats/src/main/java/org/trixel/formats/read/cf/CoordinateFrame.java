@@ -41,6 +41,10 @@ record CoordinateFrame(
         return time.map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
     }
 
+    boolean isNoleap() {
+        return time.filter(TimeCoordinates::isNoleap).isPresent();
+    }
+
     List<ArrayDimension> positionDimensions() {
         List<ArrayDimension> all = union(latitude.dimensions(), longitude.dimensions());
         return hasFixedPositions

@@ -4,6 +4,7 @@ import java.util.Locale;
 import java.util.OptionalLong;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.time.Calendar;
+import org.trixel.model.time.NoleapTime;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -74,12 +75,7 @@ enum FileCalendar {
         if (this == JULIAN && !AGREEING.contains(time)) {
             throw outsideJulianYears();
         }
-        if (this != NOLEAP) {
-            return time;
-        }
-        int year = COMMON_YEAR + (int) Math.floorDiv(time, YEAR_MILLIS);
-        Calendar.Date date = kept.dateOf(Math.floorMod(time, YEAR_MILLIS));
-        return kept.startOf(year, date.month(), date.day()) + Math.floorMod(time, Calendar.DAY_MILLIS);
+        return this == NOLEAP ? NoleapTime.toStandard(time) : time;
     }
 
     /**

@@ -31,7 +31,8 @@ record FileGeometry(Optional<Geometry> swathOrAxes, ArrayPlane plane) {
     /** The files of an archive share their axes, and sorting those costs as much as the rest of opening one. */
     private static final AtomicReference<@Nullable OrderedAxes> LAST_ORDERED = new AtomicReference<>();
 
-    static FileGeometry of(CoordinateFrame frame, FileIngestUnits fileUnits, ChunkCache cache) throws IOException {
+    static FileGeometry of(CoordinateFrame frame, FileIngestUnits fileUnits, SpaceBounds bounds, ChunkCache cache)
+            throws IOException {
         ArrayPlane plane = inFileOrder(frame.cellDimensions());
         if (fileUnits.isGranule()) {
             return new FileGeometry(Optional.of(new Geometry.Swath()), plane);
@@ -40,7 +41,7 @@ record FileGeometry(Optional<Geometry> swathOrAxes, ArrayPlane plane) {
         if (axes.isPresent()) {
             List<ArrayDimension> dimensions = frame.cellDimensions();
             return new FileGeometry(
-                    Optional.of(axes.get().grid()),
+                    Optional.of(bounds.addedTo(axes.get(), frame)),
                     ArrayPlane.reordered(dimensions.get(0), dimensions.get(1), axes.get()));
         }
         return new FileGeometry(Optional.empty(), plane);

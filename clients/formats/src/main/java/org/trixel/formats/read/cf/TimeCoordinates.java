@@ -17,6 +17,10 @@ sealed interface TimeCoordinates {
 
     Calendar calendar();
 
+    default boolean isNoleap() {
+        return false;
+    }
+
     /** From the values of {@link #arrays} at one index; {@link TimeUnits#NONE} if they give no time. */
     long timeOf(double[] values);
 
@@ -56,6 +60,11 @@ sealed interface TimeCoordinates {
         }
 
         @Override
+        public boolean isNoleap() {
+            return units.calendar() == FileCalendar.NOLEAP;
+        }
+
+        @Override
         public long timeOf(double[] values) {
             return units.timeOf(values[0]);
         }
@@ -84,6 +93,11 @@ sealed interface TimeCoordinates {
         @Override
         public Calendar calendar() {
             return reference.calendar();
+        }
+
+        @Override
+        public boolean isNoleap() {
+            return reference.isNoleap();
         }
 
         @Override

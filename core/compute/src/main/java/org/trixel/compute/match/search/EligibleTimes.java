@@ -144,7 +144,9 @@ public final class EligibleTimes {
         for (Span span : eligible(drivingTime)) {
             for (int side = after - 1; side <= after; side++) {
                 int number = Math.clamp(side, span.from, span.to - 1);
-                if (best < 0 || Math.abs(times[number] - drivingTime) < Math.abs(times[best] - drivingTime)) {
+                if (best < 0
+                        || eligibility.distance(drivingTime, times[number])
+                                < eligibility.distance(drivingTime, times[best])) {
                     best = number;
                 }
             }

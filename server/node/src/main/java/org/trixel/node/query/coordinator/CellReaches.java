@@ -14,9 +14,11 @@ final class CellReaches {
         if ((groups instanceof RegriddedCells regridded ? regridded.target() : groups) instanceof GridCells cells) {
             for (LayoutProto.Axis.Builder axis : whole.getAxesBuilderList()) {
                 if (axis.hasLatitude()) {
-                    cells.reaches(/* ofRows= */ true).forEach(axis.getLatitudeBuilder()::addReaches);
+                    cells.reaches(/* ofRows= */ true)
+                            .forEach(axis.getLatitudeBuilder().clearReaches()::addReaches);
                 } else if (axis.hasLongitude()) {
-                    cells.reaches(/* ofRows= */ false).forEach(axis.getLongitudeBuilder()::addReaches);
+                    cells.reaches(/* ofRows= */ false)
+                            .forEach(axis.getLongitudeBuilder().clearReaches()::addReaches);
                 }
             }
         }

@@ -26,6 +26,7 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.HiddenOverlaps;
 import org.trixel.job.Job;
+import org.trixel.job.LeapDayReaches;
 import org.trixel.job.OverlappingSums;
 import org.trixel.job.RunningTotals;
 import org.trixel.job.Stage;
@@ -340,6 +341,7 @@ public final class JobPlan {
             if (estimate == null) {
                 estimate = memory.step(record.getUser(), () -> {
                     RunningTotals.check(job, (dataset, times) -> StoredSteps.listOf(this, dataset, times));
+                    new LeapDayReaches(job, (dataset, times) -> StoredSteps.listOf(this, dataset, times)).check();
                     OverlappingSums.check(job, (dataset, times) -> StoredSteps.listOf(this, dataset, times));
                     return CostEstimate.of(this);
                 });
