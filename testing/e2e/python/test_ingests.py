@@ -205,3 +205,15 @@ def test_an_export_has_the_cells_that_were_ingested(store, tmp_path):
     found = xr.concat([xr.load_dataset(each) for each in files], "time")
     wanted = source.sel(time=slice("2015-02-01", "2015-02-02"), lat=slice(41, 43), lon=slice(-1, 2))
     xr.testing.assert_equal(found.rate, wanted.rate)
+
+
+def test_data_in_memory_keeps_its_bounds_and_its_calendar(cluster, store):
+    lat = np.array([60.0, 50, -50])
+    data = monthly_sums().isel(lat=[0, 1, 1]).assign_coords(lat=("lat", lat, LATITUDE | {"bounds": "lat_bnds"}))
+    store.ingest("caps", data.assign(lat_bnds=(("lat", "bnds"), np.c_[lat + 5, lat - 5])), create=True)
+    assert cluster.json("dataset", "show", "caps")["calendar"] == "noleap"
+    store.ingest("tropics", grid(1, ["a"], [0, 47], [0, 1], time=pd.to_datetime(["2000-02-01"])), create=True)
+    job = {"from": "tropics", "time": ["2000-01-01", "2001-01-01"], "join": {"caps": {"match": "cell"}}}
+    assert store.query(job | {"compute": {"south": "min(lat + caps.pr * 0)"}}).compute().south == 47
+    with pytest.raises(tx.Refused, match="other extents"):
+        store.ingest("caps", data.assign(lat_bnds=(("lat", "bnds"), np.c_[lat + 2, lat - 2])))
