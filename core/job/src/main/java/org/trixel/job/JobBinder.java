@@ -75,12 +75,13 @@ final class JobBinder {
         ValueGroups by = byReader.labelled(bare, spec.get("group").get("by"));
 
         StampRule stamps = stampRule(driver, aliases, formulas);
+        Set<String> exchanging = exchangingAliases();
         List<Join> joins = new ArrayList<>();
         spec.get("join")
                 .members()
                 .forEach((alias, field) ->
                         joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)), stamps)
-                                .read(alias, formulas.layersAndCoordinatesOf(joins.size()))));
+                                .read(alias, formulas.layersAndCoordinatesOf(joins.size()), exchanging.contains(alias))));
 
         Optional<Dataset> grid = spec.get("group")
                 .get("grid")
@@ -107,7 +108,7 @@ final class JobBinder {
         }
         checkNamesInResult(grouping);
         spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));
-        Job job = new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
+        Job job = new Job(spec, driver, joins, grid, inputs, exchanging, formulas, grouping);
         if (!spec.formats().isBeforeFormat9() && LongitudeRange.isPassedBy(job)) {
             throw new TrixelException(
                     ErrorCode.BAD_JOB,

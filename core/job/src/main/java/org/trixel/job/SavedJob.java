@@ -16,6 +16,8 @@ import org.trixel.job.group.CalendarPeriods;
 import org.trixel.job.group.FixedPeriods;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.job.group.TimeGroups;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
@@ -82,9 +84,7 @@ public record SavedJob(Stage stage, String fingerprint) {
             long end = own.range().end();
             if (arePeriods(own)) {
                 // The outermost periods are the steps that are saved.
-                if (own instanceof FixedPeriods
-                        && periods.isEmpty()
-                        && (start - origin) % own.stretchAround(start).length() != 0) {
+                if (own instanceof FixedPeriods fixed && periods.isEmpty() && !fixed.isInStepWith(origin)) {
                     throw partOfAPeriod(job, own, origin);
                 }
                 periods.add(own);
@@ -140,6 +140,10 @@ public record SavedJob(Stage stage, String fingerprint) {
     public boolean fits(Schema stored) {
         Schema own = stage.dataset().schema();
         return withoutMarks(stored, stored).equals(withoutMarks(own, stored))
+                && stored.isNoleap() == own.isNoleap()
+                && (!(stored.geometry() instanceof RectilinearGrid one
+                                && own.geometry() instanceof RectilinearGrid other)
+                        || GridExtents.of(one).isAbout(GridExtents.of(other)))
                 && Streams.zip(
                                 dimensionsOf(stored),
                                 dimensionsOf(own),
