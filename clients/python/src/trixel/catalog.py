@@ -11,7 +11,6 @@ import numpy as np
 import pandas as pd
 
 from trixel import period_notes, times
-from trixel.errors import older_release
 from trixel.query.area import MICRO, Arc, Area, Axes, Box
 from trixel.query.expression import Level, variable
 from trixel.query.frames import MAP, TWIN_SUFFIX, Cells, SavedPeriods, Shape, Stored
@@ -182,9 +181,7 @@ class Catalog:
             user = self.federation.user
             return SubmitRequest(id=str(uuid.uuid4()), text=text, user=user, timeout_millis=millis, wants_document=True)
 
-        if not (document := self.federation.call("Explain", request, Explanation).document):
-            raise older_release()
-        return document
+        return self.federation.call("Explain", request, Explanation).document
 
     def rows(self) -> dict[str, dict[str, Any]]:
         """By name, in order. That of a dataset which the user may not read is empty."""
@@ -215,16 +212,10 @@ class Catalog:
             whole.MergeFrom(request)
             return whole
 
-        page = self.federation.call("DescribeDatasets", timed, DatasetList)
-        if not page.HasField("snapshot"):
-            raise older_release()
-        return page
+        return self.federation.call("DescribeDatasets", timed, DatasetList)
 
 
 def _add_steps(coverage: CoverageProto, page: CoverageProto) -> None:
-    if page.steps[0].first < coverage.next_steps_from:
-        # A node of an earlier release has given them all.
-        del coverage.steps[:], coverage.moved_steps[:]
     if page.moved_steps and not coverage.moved_steps:
         coverage.moved_steps.extend(coverage.steps)
     if page.moved_steps or coverage.moved_steps:

@@ -12,7 +12,7 @@ import xarray as xr
 
 from trixel import period_notes, saves
 from trixel.catalog import Catalog, PinnedCoverage
-from trixel.errors import CoverageWarning, bad_argument, older_release
+from trixel.errors import CoverageWarning, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler
 from trixel.query.model import Query
@@ -101,9 +101,7 @@ class Job:
     @property
     def zarr_url(self) -> str:
         """A signed address at a node that is up now, where xarray and GDAL read the result with no token."""
-        if not (url := _entry(self._federation, self.id).zarr_url):
-            raise older_release()
-        return url
+        return _entry(self._federation, self.id).zarr_url
 
     def report(self) -> dict[str, Any]:
         """What `trixel run --json` prints: the cells scanned, those without a partner, and the bytes between nodes."""
@@ -234,10 +232,7 @@ class Submission:
         _warn(report)
 
     def _confirm(self) -> Confirmation:
-        confirmed = self._federation.call("Submit", self._timed, Confirmation)
-        if self._request.snapshot_id and not confirmed.snapshot_id:
-            raise older_release()
-        return confirmed
+        return self._federation.call("Submit", self._timed, Confirmation)
 
     def open(self) -> xr.Dataset:
         return _Result(self._federation, self._request, self._regions).lazily(self._request.id)

@@ -8,7 +8,6 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from trixel.errors import older_release
 from trixel.v1.attribute_pb2 import AttributeProto
 from trixel.v1.result_pb2 import LayoutProto
 
@@ -35,8 +34,6 @@ class Header:
 
     @classmethod
     def of(cls, layout: LayoutProto) -> Self:
-        if not layout.HasField("header"):
-            raise older_release()
         message = layout.header
         lengths = {dimension.name: dimension.length for dimension in message.dimensions}
         coordinates = {}

@@ -36,11 +36,7 @@ def list_lanes(federation: Federation) -> Lanes:
     """There are none unless the federation takes bulk ingests."""
 
     def ask(node: Node) -> Lanes:
-        try:
-            return node.call("ListLanes", Empty(), Lanes)
-        except Error:
-            # The node may run an earlier release. The ingest itself fails over, if it must.
-            return Lanes()
+        return node.call("ListLanes", Empty(), Lanes)
 
     return federation.attempt(ask, IdleTimeout(federation.timeout_seconds))
 

@@ -82,16 +82,11 @@ class Node:
             self.pong = next(self._start("Ping", Empty(), Pong, _PING_SECONDS * self.stretch))
         except grpc.RpcError as failure:
             raise self._error(failure) from None
+        if not self.pong.format:
+            raise older_release()
         return self
 
-    def require_guards(self) -> None:
-        """Refuses a node of release 517434b7, which would take a request unguarded. It gives no size of site."""
-        if self.pong.format < 7 and not self.ping().pong.site_size:
-            raise older_release()
-
     def call(self, method: str, request: Message, reply: type[Reply]) -> Reply:
-        if method == "CreateDataset":
-            self.require_guards()
         replies: list[Reply] = []
         self.stream(method, request, reply, replies.append)
         return replies[-1]

@@ -26,7 +26,6 @@ class Upload:
             user=federation.user,
             replace=may_replace_namesake,
         )
-        self._needs_namesake_check = dataset.HasField("swath") and not self._start.replace
         self._most_slabs_sent = 0
         self._staged = IngestReply.Staged()
 
@@ -48,8 +47,6 @@ class Upload:
         return {"version": committed.version, **counts, "replaced": committed.replaced, "out_of_range": 0}
 
     def _attempt(self, node: Node, source: SlabSourceProto, slabs: Iterator[Slab]) -> IngestReply.Committed:
-        if self._needs_namesake_check:
-            node.require_guards()
         self._start.earlier_attempt = self._staged.attempt
         self._start.waited_millis = int(1000 * (self._timeout.seconds - max(0, self._timeout.left())))
         start, outcome = IngestRequest(start=self._start), IngestReply.Committed()

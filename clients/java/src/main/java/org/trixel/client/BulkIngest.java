@@ -1,7 +1,5 @@
 package org.trixel.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
@@ -14,13 +12,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
-import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -113,17 +109,7 @@ final class BulkIngest {
 
     /** Has no lanes unless the federation takes bulk ingests. */
     static Lanes listLanes(FailoverNodes nodes, Duration timeout) {
-        AtomicReference<Lanes> listed = new AtomicReference<>(Lanes.getDefaultInstance());
-        nodes.withFailover(nodes.deadline(timeout, ProgressListener.NONE), node -> {
-            try {
-                node.call(ClientsGrpc.getListLanesMethod(), Empty.getDefaultInstance(), listed::set);
-            } catch (TrixelException e) {
-                if (!(e.getCause() instanceof EarlierRelease)) {
-                    throw e;
-                }
-            }
-        });
-        return requireNonNull(listed.get());
+        return nodes.call(ClientsGrpc.getListLanesMethod(), _ -> Empty.getDefaultInstance(), timeout);
     }
 
     /** @param checkpoint as in {@link IngestAttempts.Attempt} */

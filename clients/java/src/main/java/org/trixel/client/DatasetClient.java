@@ -18,13 +18,11 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CreateRequest;
@@ -52,14 +50,10 @@ final class DatasetClient {
                 .setId(UUID.randomUUID().toString())
                 .setDataset(DatasetWire.encode(dataset))
                 .setForce(force);
-        nodes.withFailover(nodes.deadline(timeout, ProgressListener.NONE), node -> {
-            if (dataset.schema().variables().stream().anyMatch(Variable::holdsRunningTotals)) {
-                node.requireGuards("keep running totals from being summed");
-            }
-            var _ = node.ask(
-                    ClientsGrpc.getCreateDatasetMethod(),
-                    request.setTimeoutMillis(node.waitMillis()).build());
-        });
+        var _ = nodes.call(
+                ClientsGrpc.getCreateDatasetMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
     }
 
     void widenHalo(
@@ -116,23 +110,7 @@ final class DatasetClient {
                 .getVersion();
     }
 
-    /** Nodes of earlier releases do not refuse a drop that cannot be undone. */
-    private void checkDropsAreKept() {
-        nodes.withFailover(nodes.deadline(timeout, ProgressListener.NONE), node -> {
-            node.requireGuards("drop a dataset but for good, with --purge");
-            if (!node.hasFormat(7)) {
-                throw new TrixelException(
-                        ErrorCode.BAD_ARGUMENT,
-                        "A drop that can be undone needs format 7, so an operator must first run 'trixel upgrade finalize'."
-                                + " To drop the dataset for good, add --purge.");
-            }
-        });
-    }
-
     long dropDataset(String dataset, boolean purge) {
-        if (!purge) {
-            checkDropsAreKept();
-        }
         DropRequest.Builder request = DropRequest.newBuilder()
                 .setPurge(purge)
                 .setId(UUID.randomUUID().toString())
@@ -260,14 +238,6 @@ final class DatasetClient {
         DatasetList list = nodes.call(
                 ClientsGrpc.getDescribeDatasetsMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
-                reply -> {
-                    if (!request.getSnapshot().isEmpty() && !reply.hasSnapshot()) {
-                        throw EarlierRelease.cannot("describe a snapshot");
-                    }
-                    if (request.getSavesAfter() > 0 && !reply.getDatasets(0).getPagesSaves()) {
-                        throw EarlierRelease.cannot("list saves in pages");
-                    }
-                },
                 timeout);
         nodes.noteVersion(list.getVersion());
         return list;

@@ -3,10 +3,8 @@ package org.trixel.client;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,7 +18,6 @@ import java.util.function.ToLongFunction;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.NodeConnection;
@@ -62,16 +59,10 @@ final class FailoverNodes implements AutoCloseable {
 
     /** @param request made anew for each try, from the milliseconds that the node may wait */
     <Q, R> R call(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
-        return call(method, request, _ -> {}, timeout);
-    }
-
-    /** @param check may fail a reply, as its node could have */
-    <Q, R> R call(MethodDescriptor<Q, R> method, LongFunction<Q> request, Consumer<R> check, Duration timeout) {
         List<R> replies = new ArrayList<>();
-        withFailover(deadline(timeout, ProgressListener.NONE), node -> {
-            node.call(method, request.apply(node.waitMillis()), replies::add);
-            check.accept(replies.getLast());
-        });
+        withFailover(
+                deadline(timeout, ProgressListener.NONE),
+                node -> node.call(method, request.apply(node.waitMillis()), replies::add));
         return replies.getLast();
     }
 
@@ -176,14 +167,12 @@ final class FailoverNodes implements AutoCloseable {
     /** @param preferred HOST:PORT of a node for the first try, in place of the pool's own choice */
     void withFailover(ProgressDeadline deadline, Optional<String> preferred, Consumer<NodeTry> attempt) {
         boolean isOwed = true;
-        Set<Integer> outdated = new HashSet<>();
         int refusals = 0;
         boolean mayHaveWritten = false;
         for (boolean isFirstTry = true; ; isFirstTry = false) {
             Optional<Failure> failure;
             try {
-                failure = tryOnce(
-                        deadline, isFirstTry ? preferred : Optional.empty(), attempt, isOwed, isFirstTry, outdated);
+                failure = tryOnce(deadline, isFirstTry ? preferred : Optional.empty(), attempt, isOwed, isFirstTry);
             } catch (TrixelException e) {
                 throw mayHaveWritten ? afterLostWrite(e) : e;
             }
@@ -231,18 +220,13 @@ final class FailoverNodes implements AutoCloseable {
     /** @param wasUnfair whether the try took long, and yet says nothing of whether the request can be met */
     private record Failure(TrixelException error, String culprit, boolean wasUnfair, boolean mayHaveWritten) {}
 
-    /**
-     * Throws a failure that no other node would mend.
-     *
-     * @param outdated gathers the nodes whose release cannot serve the request
-     */
+    /** Throws a failure that no other node would mend. */
     private Optional<Failure> tryOnce(
             ProgressDeadline deadline,
             Optional<String> preferred,
             Consumer<NodeTry> attempt,
             boolean isOwed,
-            boolean isFirstTry,
-            Set<Integer> outdated) {
+            boolean isFirstTry) {
         Stopwatch tried = new Stopwatch();
         NodePool.Choice node;
         try {
@@ -254,6 +238,13 @@ final class FailoverNodes implements AutoCloseable {
             // On a busy machine a cold JVM may spend the pings' deadlines on its own start.
             return Optional.of(new Failure(e, "", isFirstTry && isSlow(tried), /* mayHaveWritten= */ false));
         }
+        if (node.pong().getFormat() == 0) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Node %s runs a release before 0.3.0, with which this client cannot work. Use the client of that"
+                            + " release, or upgrade the federation: see docs/earlier-releases.md.",
+                    pool.addressOf(node.node()));
+        }
         deadline.endWait();
         noteVersion(node.pong().getVersion());
         tried.restart();
@@ -262,11 +253,6 @@ final class FailoverNodes implements AutoCloseable {
             attempt.accept(nodeTry);
             return Optional.empty();
         } catch (TrixelException e) {
-            if (e.getCause() instanceof EarlierRelease release
-                    && outdated.add(node.node())
-                    && outdated.size() == pool.size()) {
-                throw release.refusal();
-            }
             boolean isCutOff = nodeTry.wasCutOff()
                     || ((Remedy.of(e.code()) == Remedy.ANOTHER_SITE_IF_CUT_OFF || e.code() == ErrorCode.TOO_FEW_COPIES)
                             && !deadline.isGraceOver()

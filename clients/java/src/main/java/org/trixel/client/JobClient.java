@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.SnapshotName;
-import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
@@ -15,7 +14,6 @@ import org.trixel.protocol.v1.JobList;
 import org.trixel.protocol.v1.JobRequest;
 import org.trixel.protocol.v1.ListJobsRequest;
 import org.trixel.protocol.v1.SubmitRequest;
-import org.trixel.protocol.v1.SubmitRequestOrBuilder;
 
 /** Explains, submits and runs jobs, and downloads their results. {@link TrixelClient} documents the calls. */
 final class JobClient {
@@ -34,7 +32,6 @@ final class JobClient {
         return nodes.call(
                 ClientsGrpc.getExplainMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
-                reply -> checkSnapshot(request, reply.getSnapshotId()),
                 timeout);
     }
 
@@ -46,20 +43,7 @@ final class JobClient {
         return nodes.call(
                 ClientsGrpc.getSubmitMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
-                reply -> checkSnapshot(request, reply.getSnapshotId()),
                 timeout);
-    }
-
-    /** A node that has yet to be upgraded would read the version whatever its history. */
-    static void checkSnapshot(SubmitRequestOrBuilder request, String answeredId) {
-        if (request.getSnapshotId().isEmpty()) {
-            return;
-        }
-        SnapshotName asked = SnapshotName.parse(request.getSnapshotId());
-        if (asked.isFull() && answeredId.isEmpty()) {
-            throw EarlierRelease.cannot("check a snapshot's full name");
-        }
-        asked.checkIs(answeredId);
     }
 
     JobReport result(JobId job, ResultSink sink, ProgressListener progress) {

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.trixel.client.NodePool.Choice;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -135,10 +134,6 @@ final class NodeSearch {
     }
 
     private TrixelException noneAnswered() {
-        if (failures.getFirst().getCause() instanceof EarlierRelease release
-                && failures.stream().allMatch(failure -> failure.getCause() instanceof EarlierRelease)) {
-            return release.refusal();
-        }
         for (Throwable failure : failures) {
             if (failure instanceof TrixelException e && e.code().isRefusal()) {
                 return e;

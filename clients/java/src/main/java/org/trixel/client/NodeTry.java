@@ -10,13 +10,9 @@ import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
-import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.v1.ClientsGrpc;
-import org.trixel.protocol.v1.Empty;
-import org.trixel.protocol.v1.UpgradeRequest;
 
 /**
  * One try of a request, at one node. It makes the call, and ends it when the {@link ProgressDeadline} has passed or the
@@ -161,31 +157,6 @@ final class NodeTry implements AutoCloseable {
 
     boolean wasWrite() {
         return wasWrite;
-    }
-
-    /**
-     * For a request that rests on a guard which release 517434b7 lacks, since its nodes would take the request unguarded.
-     * Only their pings give no size of site. Until format 7 is in force a node may go back to it, and so is asked each time.
-     *
-     * @param task what such a node cannot do
-     */
-    void requireGuards(String task) {
-        if (node.pong().getFormat() < 7
-                && ask(ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()).getSiteSize() == 0) {
-            throw EarlierRelease.cannot(task);
-        }
-    }
-
-    /** A format never falls, so the node is asked only if its ping did not show this one. */
-    boolean hasFormat(int format) {
-        return node.pong().getFormat() >= format
-                || ask(
-                                        ClientsGrpc.getShowUpgradeMethod(),
-                                        UpgradeRequest.newBuilder()
-                                                .setTimeoutMillis(waitMillis())
-                                                .build())
-                                .getFormat()
-                        >= format;
     }
 
     <Q, R> R ask(MethodDescriptor<Q, R> method, Q request) {

@@ -219,7 +219,6 @@ final class ResultDownload {
     }
 
     private void begin(LayoutProto layout) {
-        unconfirmed.ifPresent(submission -> JobClient.checkSnapshot(submission, layout.getSnapshotId()));
         unconfirmed = Optional.empty();
         if (snapshot.isEmpty()) {
             snapshot = OptionalLong.of(layout.getSnapshot());

@@ -10,7 +10,6 @@ import java.util.function.Function;
 import org.trixel.ingest.slab.SlabEncoder;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
@@ -46,7 +45,6 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     /** The node that is best for the dataset, until it has been tried. */
     private Optional<String> home = Optional.empty();
 
-    private boolean needsNamesakeCheck;
     private boolean hasSentCells;
     private IngestReply.Accepted accepted = IngestReply.Accepted.getDefaultInstance();
 
@@ -74,7 +72,6 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     @Override
     public IngestReport run(DatasetList description, Runnable checkpoint) {
         Dataset dataset = IngestAttempts.datasetOf(description);
-        needsNamesakeCheck = namesakes == Namesakes.REFUSE && dataset.schema().geometry() instanceof Geometry.Swath;
         home = Optional.of(description.getIngestNode()).filter(address -> !address.isEmpty());
         Consumer<DuplexCall<IngestRequest, IngestReply>> sendAll = call -> {
             for (int file = 0; file < files.size(); file++) {
@@ -143,9 +140,6 @@ final class StreamedIngest implements IngestAttempts.Attempt {
             if (hasSentCells && node.lackedCatalog()) {
                 // It would take all the cells again, only to wait as the last one did.
                 throw NodeTry.noCatalog();
-            }
-            if (needsNamesakeCheck) {
-                node.requireGuards("tell a granule from another of its name");
             }
             try (DuplexCall<IngestRequest, IngestReply> call = node.openSilent(ClientsGrpc.getIngestMethod())) {
                 start.setWaitedMillis(deadline.waited().toMillis());

@@ -244,13 +244,13 @@ public final class TrixelClient implements AutoCloseable {
 
     /**
      * For each of a dataset's steps or granules, by its {@code IngestUnit.key}, the full name of the version that wrote
-     * it. Those with a lost piece are left out. Empty if the node that answers is of an earlier release.
+     * it. Those with a lost piece are left out.
      */
     public Map<Long, String> unitOrigins(String dataset) {
         return datasets.unitOrigins(dataset);
     }
 
-    /** The full name of a version that an ingest into this dataset made. Empty likewise. */
+    /** The full name of a version that an ingest into this dataset made. Empty if the node does not know it. */
     public Optional<String> snapshotId(String dataset, long version) {
         return datasets.snapshotId(dataset, version);
     }

@@ -6,15 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.NodeConnection;
@@ -196,24 +194,18 @@ class FailoverNodesTest {
     }
 
     @Test
-    void nodesOfAnEarlierReleaseArePassedOverAndIfThereAreNoOthersTheRequestIsRefused() {
-        Dialer dialer = (host, _) -> new ScriptedChannel(request -> request instanceof Empty
-                ? Pong.newBuilder().setReady(true).build()
-                : Confirmation.newBuilder()
-                        .setSnapshotId(host.equals("new") ? "1@0000000000000002" : "")
-                        .build());
-        Function<List<String>, Confirmation> submit = urls -> {
-            try (FailoverNodes nodes = new FailoverNodes(urls, dialer)) {
-                return new JobClient(nodes, Duration.ofMinutes(1), "")
-                        .submit(new JobText("", ""), Optional.of(SnapshotName.full(1, 2)));
-            }
-        };
-
-        assertThat(submit.apply(List.of("old:1", "old:2", "new:1")).getSnapshotId())
-                .isNotEmpty();
-        assertThatThrownBy(() -> submit.apply(List.of("old:1", "old:2")))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_ARGUMENT)
-                .hasMessageContaining("earlier release");
+    void aNodeOfAReleaseThatStatesNoFormatIsSentNoRequest() {
+        List<Object> requests = new CopyOnWriteArrayList<>();
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> {
+            requests.add(request);
+            return new ScriptedChannel.Verbatim(Pong.newBuilder().setReady(true).build());
+        });
+        try (TrixelClient client = new TrixelClient(List.of("old:1"), dialer, Duration.ofMinutes(1))) {
+            assertThatThrownBy(() -> client.dropDataset("rain"))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_ARGUMENT)
+                    .hasMessageContaining("old:1 runs a release before 0.3.0");
+        }
+        assertThat(requests).containsOnly(Empty.getDefaultInstance());
     }
 
     @Test

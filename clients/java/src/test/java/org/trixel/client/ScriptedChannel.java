@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.RpcFailures;
+import org.trixel.protocol.v1.Pong;
 
 /** A socket to a node whose answers the test gives. */
 final class ScriptedChannel extends Dialer.CloseableChannel {
     /** An answer after which the call stays open. */
     record NoEnd(Object reply) {}
+
+    /** An answer that is sent as it is. Any other pong states a format, as a real one does. */
+    record Verbatim(Object reply) {}
 
     record ThenFails(Object reply, TrixelException failure) {}
 
@@ -64,7 +68,12 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
         public void sendMessage(Q request) {
             Listener<R> caller = requireNonNull(listener, "The call has not started");
             try {
-                Object answer = answers.apply(request);
+                Object answer = switch (answers.apply(request)) {
+                    case Verbatim(Object reply) -> reply;
+                    case Pong pong ->
+                        Pong.newBuilder().setFormat(8).mergeFrom(pong).build();
+                    case Object other -> other;
+                };
                 if (answer.equals(NEVER)) {
                     return;
                 }

@@ -179,11 +179,6 @@ public final class Job {
         return Stream.concat(Stream.of(this), stages().stream().map(Stage::job));
     }
 
-    /** Whether it uses anything that nodes of the catalog's format 6 cannot read. */
-    public boolean usesAnalyses() {
-        return AnalysisFeatures.areUsedBy(this, spec);
-    }
-
     public JobFormulas formulas() {
         return formulas;
     }

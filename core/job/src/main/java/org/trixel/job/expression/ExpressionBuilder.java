@@ -147,7 +147,6 @@ final class ExpressionBuilder {
         if (node.TEXT() != null) {
             throw field.refusal("text in quotes can stand only in date(\"2020-06-01\"), or as a quantile's method.");
         }
-        nameResolver.noteUseOf(text);
         if (text.equals("null")) {
             return new Constant(Double.NaN);
         }
@@ -191,7 +190,6 @@ final class ExpressionBuilder {
     private Expression build(CallContext node) {
         String name = node.NAME().getText();
         FunctionCalls.checkExists(name, field);
-        nameResolver.noteUseOf(name);
         if (name.equals("date")) {
             return date(node);
         }
@@ -216,7 +214,6 @@ final class ExpressionBuilder {
 
     private Aggregate aggregate(String name, CallContext node) {
         Optional<String> method = lastText(node).filter(_ -> name.equals("quantile"));
-        method.ifPresent(nameResolver::noteUseOf);
         List<Expression> arguments = node.disjunction().stream()
                 .limit(node.disjunction().size() - (method.isPresent() ? 1L : 0))
                 .map(argument -> bounded(build(argument)))

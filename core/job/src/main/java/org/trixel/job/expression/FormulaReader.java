@@ -56,8 +56,7 @@ public final class FormulaReader {
                 condition,
                 groupKeys,
                 List.copyOf(aggregates),
-                List.copyOf(entries),
-                nameResolver.usesAnalyses());
+                List.copyOf(entries));
         if (formulas.distinctSteps() > MAX_DISTINCT_STEPS) {
             throw compute.refusal(
                     "the formulas have more than %,d different steps in all. Split the job.", MAX_DISTINCT_STEPS);

@@ -11,8 +11,6 @@ import java.util.stream.Stream;
 /**
  * All the formulas of a job. The selections, the running values, the {@code where} filter, the keys of groups by value
  * and the aggregates' arguments are evaluated for each visit, and the entries for each group, from its aggregates.
- *
- * @param usesAnalyses whether their text has anything that came with the catalog's format 7
  */
 public record JobFormulas(
         Loops loops,
@@ -21,10 +19,9 @@ public record JobFormulas(
         Optional<Expression> where,
         List<Expression> groupKeys,
         List<Aggregate> aggregates,
-        List<ComputeEntry> entries,
-        boolean usesAnalyses) {
+        List<ComputeEntry> entries) {
     public JobFormulas with(Optional<Expression> filter) {
-        return new JobFormulas(loops, selections, running, filter, groupKeys, aggregates, entries, usesAnalyses);
+        return new JobFormulas(loops, selections, running, filter, groupKeys, aggregates, entries);
     }
 
     /** The layers that may be read from one join, or from {@link Expression.Value#DRIVER}, ascending. */

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import org.trixel.job.text.JobField;
@@ -23,8 +22,6 @@ import org.trixel.model.work.YieldPoint;
 /** Resolves {@code alias.variable} to a layer, with the job's {@code select} choosing along further dimensions. */
 public final class NameResolver {
     private static final int MAX_LISTED = 30;
-    private static final Set<String> ANALYSIS_NAMES =
-            Set.of("null", "date", "mod", "atan2", "cov", "slope", "corr", "at_max", "at_min");
 
     private final Map<String, Dataset> datasets;
     private final List<String> aliases;
@@ -36,7 +33,6 @@ public final class NameResolver {
     private final Map<Variable.Dimension, LevelIndex> indexes = new HashMap<>();
     private final Map<List<String>, Expression.Value> resolved = new HashMap<>();
     private final List<LayerSelection> selections = new ArrayList<>();
-    private boolean usesAnalyses;
 
     /** @param datasets by alias: the driver first, then the joins in order */
     public NameResolver(
@@ -57,17 +53,6 @@ public final class NameResolver {
     /** Those of the variables that have been resolved so far. */
     List<LayerSelection> selections() {
         return List.copyOf(selections);
-    }
-
-    /** Notes a name without an alias that a formula has used. */
-    void noteUseOf(String name) {
-        usesAnalyses |= ANALYSIS_NAMES.contains(name)
-                || TimeField.named(name).isPresent()
-                || QuantileMethod.named(name).isPresent();
-    }
-
-    boolean usesAnalyses() {
-        return usesAnalyses || !formulas.isEmpty();
     }
 
     /** Resolves a name without an alias. */

@@ -2,7 +2,6 @@ package org.trixel.protocol.rpc;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
-import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.grpc.Metadata;
@@ -17,7 +16,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.user.UserNames;
 import org.trixel.protocol.security.PinnedTrust;
 
 /**
@@ -56,11 +54,6 @@ public final class RpcFailures {
 
     static TrixelException decode(String node, Status status, @Nullable Metadata trailers) {
         String code = trailers == null ? null : trailers.get(CODE);
-        // Releases before format 8 take the caller of a recovery for an unknown node.
-        if (Strings.nullToEmpty(status.getDescription())
-                .endsWith(" does not count " + UserNames.AUTHORITY + " as a member.")) {
-            return EarlierRelease.cannot("take 'recover' from this release");
-        }
         // A node cancels its work only when it stops, which is no reason for its caller to give up.
         if (trailers != null && code != null && !code.equals(ErrorCode.CANCELLED.name())) {
             TrixelException failure = new TrixelException(
@@ -95,7 +88,10 @@ public final class RpcFailures {
                     status.getDescription());
         }
         if (status.getCode() == Status.Code.UNIMPLEMENTED) {
-            return EarlierRelease.cannot("serve this request");
+            return new TrixelException(
+                    ErrorCode.NODE_UNREACHABLE,
+                    "Node %s runs an earlier release, which cannot serve this request. Upgrade it: see docs/upgrades.md.",
+                    node);
         }
         String reason =
                 causes.isEmpty() ? status.getDescription() : causes.getLast().getMessage();

@@ -325,7 +325,7 @@ public final class MembershipManager implements AutoCloseable {
         return write(Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance()));
     }
 
-    private void register() {
+    private void register() throws InterruptedException {
         Registration start = node.identity().registration();
         boolean isWritten = joinMemberRegistry() && write(Command.newBuilder().setRegister(start));
         joining.ended(writer.knowsLeader() ? "registering" : "finding the leader");
@@ -338,8 +338,9 @@ public final class MembershipManager implements AutoCloseable {
         }
     }
 
-    private void setReady(boolean isRegistered) {
+    private void setReady(boolean isRegistered) throws InterruptedException {
         if (isRegistered && !ready) {
+            new ReleaseFloor(node, peers).check();
             LOG.info("{} has joined the catalog, after {}.", node.self(), joining);
         }
         ready = isRegistered;

@@ -224,13 +224,6 @@ public final class RecoveryCoordinator {
     private Map<Member, Standing> surveyWithoutLeader(SurveyRequest survey) throws InterruptedException {
         for (int tries = 1; ; tries++) {
             Map<Member, Standing> answers = peers.survey(node.known(), survey);
-            if (survey.getDespiteLeader() && answers.values().stream().anyMatch(RecoveryCoordinator::keepsItsLeader)) {
-                throw new TrixelException(
-                        ErrorCode.BAD_ARGUMENT,
-                        "Nothing was changed, since these nodes run an earlier release, which lacks --restored: %s. Upgrade them first.",
-                        Maps.filterValues(answers, RecoveryCoordinator::keepsItsLeader)
-                                .keySet());
-            }
             Set<String> fenceable = survey.getDespiteLeader()
                     ? answers.keySet().stream().map(Member::name).collect(Collectors.toSet())
                     : Set.of();

@@ -66,10 +66,7 @@ public final class LogLearner {
         if (!byRaft.isEmpty() || word == null) {
             return node.federation().find(byRaft).map(WriteRoute::direct);
         }
-        boolean forwards = node.replica().view().format() >= WriteRoute.FIRST_FORMAT_WITH_FORWARDING;
-        return node.federation()
-                .find(word.leader())
-                .map(leader -> forwards ? new WriteRoute(leader, word.source()) : WriteRoute.direct(leader));
+        return node.federation().find(word.leader()).map(leader -> new WriteRoute(leader, word.source()));
     }
 
     /** Follows one source for as long as that is useful, and pauses. To be called in a loop, by one thread. */

@@ -9,8 +9,6 @@ import org.trixel.model.federation.Member;
  * @param via the leader itself, or a voter that hears from it
  */
 record WriteRoute(Member leader, Member via) {
-    /** The first in which every voter forwards. */
-    static final int FIRST_FORMAT_WITH_FORWARDING = 7;
 
     static WriteRoute direct(Member leader) {
         return new WriteRoute(leader, leader);

@@ -15,7 +15,6 @@ import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DataServices;
@@ -124,10 +123,6 @@ public final class AdminServices {
         };
         Dataset checked = InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get));
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        // An older node keeps the rest of a reading without looking at it, but would sum these.
-        if (dataset.schema().variables().stream().anyMatch(Variable::holdsRunningTotals)) {
-            catalog.requireFormat(7, "A dataset of running totals", timeout);
-        }
         witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();
     }

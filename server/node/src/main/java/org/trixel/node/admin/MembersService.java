@@ -25,7 +25,6 @@ import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.maintenance.rebalance.Rebalancer;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.Witnesses;
-import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CompletenessRequest;
@@ -80,7 +79,7 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
             NodeStatus status =
                     assignments.describe(node, NodeStatus.newBuilder().setUp(pong.isPresent()));
             statuses.add(status);
-            awaitsBackup = awaitsBackup || (pong.isPresent() && isNeededByABackup(status, pong.get()));
+            awaitsBackup = awaitsBackup || (pong.isPresent() && isNeededByABackup(status));
         }
         return MemberList.newBuilder()
                 .setAwaitsHolders(awaitsBackup || awaitHolders(statuses, map))
@@ -105,7 +104,7 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
         return !slots.stream().allMatch(slot -> findings.isSettled(slot, map.holdersOfSlot(slot)));
     }
 
-    private boolean isNeededByABackup(NodeStatus node, Pong pong) {
+    private boolean isNeededByABackup(NodeStatus node) {
         if (!node.getDraining() || node.getSlots() > 0 || !catalog.backups().needRepair()) {
             return false;
         }
@@ -113,17 +112,11 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
                 HealthRequest.newBuilder().setLogIndex(catalog.view().index()).build();
         try {
             Member member = catalog.view().federation().member(node.getName());
-            return runsEarlierRelease(pong)
-                    || network.call(member, PeersGrpc.getHealthMethod(), request, HEALTH_LIMIT)
-                            .getHeldPiecesAreUnsafe();
+            return network.call(member, PeersGrpc.getHealthMethod(), request, HEALTH_LIMIT)
+                    .getHeldPiecesAreUnsafe();
         } catch (TrixelException _) {
             return true;
         }
-    }
-
-    /** Such a node cannot pass on the pieces that only a backup needs, or say whether it has any. */
-    private static boolean runsEarlierRelease(Pong pong) {
-        return pong.getFormat() == 0;
     }
 
     private Map<String, Long> heldPieceDeliveries() {
@@ -165,35 +158,21 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
         if (!catalog.backups().needRepair()) {
             return;
         }
-        for (Member node : leaving) {
-            if (pongIfUp(node).filter(MembersService::runsEarlierRelease).isPresent()) {
-                throw new TrixelException(
-                        ErrorCode.BAD_ARGUMENT,
-                        "Node %s runs an earlier release, so it cannot pass on the pieces that only a backup needs. Upgrade it first, or run 'trixel backup --release' and take a new backup afterwards.",
-                        node.name());
-            }
-        }
         if (!haveAllPassedOn(leaving)) {
             var _ = haveAllPassedOn(catalog.view().federation().members());
         }
     }
 
-    /** False if one is down, or runs an earlier release. */
+    /** False if one is down. */
     private boolean haveAllPassedOn(List<Member> nodes) {
         CompletenessRequest request = CompletenessRequest.newBuilder()
                 .setLogIndex(catalog.view().index())
                 .build();
         AtomicInteger done = new AtomicInteger();
         TaskGroup.forEach(nodes, node -> {
-            try {
-                if (pongIfUp(node).isPresent()) {
-                    var _ = network.call(node, PeersGrpc.getPassOnHeldMethod(), request);
-                    done.incrementAndGet();
-                }
-            } catch (TrixelException e) {
-                if (!(e.getCause() instanceof EarlierRelease)) {
-                    throw e;
-                }
+            if (pongIfUp(node).isPresent()) {
+                var _ = network.call(node, PeersGrpc.getPassOnHeldMethod(), request);
+                done.incrementAndGet();
             }
         });
         return done.get() == nodes.size();

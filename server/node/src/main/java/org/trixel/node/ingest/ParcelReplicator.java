@@ -26,7 +26,6 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.PeerNetwork;
-import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -71,9 +70,6 @@ final class ParcelReplicator {
 
     /** As over a link of 256 kbit/s, since a parcel shares it with those that follow. */
     private static final Duration TIME_TO_CROSS_PER_KIBIBYTE = Duration.ofMillis(32);
-
-    /** Until then a relay may be of a release that does not tell of a parcel's arrival. */
-    private static final int FORMAT_WITH_ARRIVALS = 8;
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -282,16 +278,8 @@ final class ParcelReplicator {
         }
         int kibibytes = request.getSerializedSize() >> 10;
         Duration crossing = TIME_TO_CROSS_PER_KIBIBYTE.multipliedBy(kibibytesCrossing.addAndGet(kibibytes));
-        Supplier<Receipts> call =
-                () -> network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit.plus(crossing), onCrossing);
         try {
-            if (catalog.format() >= FORMAT_WITH_ARRIVALS) {
-                return call.get();
-            }
-            // The bytes are taken to flow until the call ends, as it does at its limit or when its link is lost.
-            try (var _ = new ProgressSigns(new AtomicLong()::incrementAndGet, _ -> onCrossing.run())) {
-                return call.get();
-            }
+            return network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit.plus(crossing), onCrossing);
         } finally {
             kibibytesCrossing.addAndGet(-kibibytes);
         }

@@ -151,7 +151,7 @@ final class FanOut<Q, R> {
     /** @param nodes of one site */
     private void ask(List<Member> nodes, TaskGroup calls) {
         Member first = nodes.getFirst();
-        if (!network.mayForward() || nodes.size() == 1 || network.isSmall(first.site())) {
+        if (nodes.size() == 1 || network.isSmall(first.site())) {
             nodes.forEach(node -> calls.start(() -> askOne(node)));
         } else if (network.isAtThisSite(first)) {
             askNeighbours(nodes, calls);

@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,6 @@ import org.trixel.protocol.v1.PeersGrpc;
  * thread unless the caller sets a limit. The outcome of each call goes to the {@link FailureDetector}.
  */
 public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
-    private static final int FORMAT_WITH_FORWARDING = 7;
     private static final int MAX_GATEWAYS_TRIED = 3;
 
     /** Among more machines, tunnels and tables of neighbours are often set up only on demand. */
@@ -73,7 +71,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Semaphore longShots = new Semaphore(MAX_LONG_SHOTS);
     private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
-    private volatile IntSupplier format = () -> 0;
     private volatile Predicate<Member> isVoter = _ -> false;
     private volatile Gateways knownGateways;
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
@@ -109,7 +106,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     /** The catalog needs a network to start, so the network learns of it afterwards. */
     public void follow(CatalogView catalog) {
         members = catalog::federation;
-        format = catalog::format;
         isVoter = node -> catalog.voters().contains(node);
     }
 
@@ -228,7 +224,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     /** Whether the node has to be called directly, since all of its large site seems dead. */
     private boolean isLongShot(Member node) {
-        return !isAtThisSite(node) && isLarge(node.site()) && isSuspect(node) && mayForward() && !isUsualGateway(node);
+        return !isAtThisSite(node) && isLarge(node.site()) && isSuspect(node) && !isUsualGateway(node);
     }
 
     /**
@@ -344,17 +340,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     /** Empty if the node is called directly: it is near, or a gateway, or no gateway at its site is left. */
     private List<Member> gatewaysTo(Member node) {
-        if (isAtThisSite(node) || isSmall(node.site()) || !mayForward() || isUsualGateway(node)) {
+        if (isAtThisSite(node) || isSmall(node.site()) || isUsualGateway(node)) {
             return List.of();
         }
         List<Member> live = peersAt(node.site());
         List<Member> prompt =
                 live.stream().filter(gateway -> !isSilent(gateway)).toList();
         return live.contains(node) ? List.of() : prompt.isEmpty() ? live : prompt;
-    }
-
-    boolean mayForward() {
-        return format.getAsInt() >= FORMAT_WITH_FORWARDING;
     }
 
     /** Whether all the site's nodes are gateways. */

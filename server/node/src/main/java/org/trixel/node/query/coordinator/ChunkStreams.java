@@ -44,9 +44,6 @@ record ChunkStreams(
     /** Nobody waits for a job that is computed ahead. */
     static final Duration AHEAD_TIMEOUT = Duration.ofDays(1);
 
-    /** Until then some nodes may answer a call for a few chunks with all of them. */
-    private static final int FORMAT_WITH_STRIPES = 7;
-
     /** Has every chunk computed and cached by its owner, and returns those that could be. */
     BitSet computeAhead(JobPlan plan) {
         MergerPlacement placement = placement(plan, /* isResumed= */ false);
@@ -103,10 +100,7 @@ record ChunkStreams(
     /** Returns the request for what is left to this call. */
     private FetchRequest handOutStripes(
             JobPlan plan, FetchRequest request, ChunkSelection chunks, Consumer<ResultFrame> replies) {
-        if (request.getPart() != FetchRequest.Part.FIRST
-                || catalog.format() < FORMAT_WITH_STRIPES
-                || !pathOf(plan).hasStripes()
-                || !stripesPay(plan)) {
+        if (request.getPart() != FetchRequest.Part.FIRST || !pathOf(plan).hasStripes() || !stripesPay(plan)) {
             return request;
         }
         Optional<StripePlan> stripes =

@@ -169,15 +169,6 @@ public final class JobPlanner {
      * @param checkRead may refuse each dataset that the job names, before anything of it can show in another refusal
      */
     public Checked check(JobRecord record, OptionalLong snapshot, Consumer<DatasetId> checkRead, Duration timeout) {
-        Checked checked = checkAgainstNewest(record, snapshot, checkRead, timeout);
-        if (checked.job().usesAnalyses()) {
-            catalog.requireFormat(7, "A job with inline regions, 'label' or the features of docs/analyses.md", timeout);
-        }
-        return checked;
-    }
-
-    private Checked checkAgainstNewest(
-            JobRecord record, OptionalLong snapshot, Consumer<DatasetId> checkRead, Duration timeout) {
         try {
             return checkNow(record, snapshot, checkRead);
         } catch (TrixelException e) {

@@ -30,7 +30,6 @@ import org.trixel.protocol.v1.SharedSummaries;
  * Thread-safe.
  */
 final class SummarySharing {
-    private static final int FIRST_FORMAT = 7;
     private static final int MAX_WAITING = 1 << 15;
     private static final int SUMMARIES_A_CALL = 32;
     private static final int MAX_SUMMARY_BYTES = 96 << 10;
@@ -55,11 +54,9 @@ final class SummarySharing {
     }
 
     void offer(Tile tile, Set<HashCode> keys) {
-        if (catalog.format() >= FIRST_FORMAT) {
-            catalog.tileMap().holders(tile).stream()
-                    .filter(holder -> network.isAtThisSite(holder) && !holder.equals(network.self()))
-                    .forEach(holder -> enqueue(holder, keys));
-        }
+        catalog.tileMap().holders(tile).stream()
+                .filter(holder -> network.isAtThisSite(holder) && !holder.equals(network.self()))
+                .forEach(holder -> enqueue(holder, keys));
     }
 
     private synchronized void enqueue(Member holder, Set<HashCode> keys) {
