@@ -25,24 +25,12 @@ public final class DerivedPiece {
     private static final int HEAP_BYTES_PER_HEADER_BYTE = 8;
 
     private final MemoryAccount account = MemoryAccount.current();
-    private final PieceFormat format;
-    private final PieceWriter writer;
+    private final PieceWriter writer = new PieceWriter();
     private long length;
     private long heapBytes;
     private long expectedDigest;
 
-    /**
-     * @param format its source's. A piece of a later format exists only once every node can read it, so no derived piece
-     *     needs to ask the catalog.
-     */
-    public DerivedPiece(PieceFormat format) {
-        this.format = format;
-        this.writer = new PieceWriter(format);
-    }
 
-    PieceFormat format() {
-        return format;
-    }
 
     /**
      * Counts a block of the next patch against the limit, and returns it. Fails with {@link ErrorCode#LIMIT_EXCEEDED}.

@@ -88,7 +88,6 @@ final class HeaderReader {
             case V4 -> readPages(in, end);
         }
         return new PieceHeader(
-                format,
                 stepLists,
                 patches,
                 isWhole,

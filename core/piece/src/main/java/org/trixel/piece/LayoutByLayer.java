@@ -10,7 +10,7 @@ import org.trixel.piece.codec.PieceFormat;
  * Writes format 4: a header, the {@link DirectoryPage}s, and then the blocks layer by layer, so that a job reads one
  * range for each layer that it needs. A full page is kept only as bytes, since a piece may have millions of patches.
  */
-final class LayoutByLayer implements PieceLayout {
+final class LayoutByLayer {
     /** A page's counts, and its checksum. */
     private static final int BYTES_PER_PAGE = DirectoryPage.Summary.MAX_BYTES + 12;
 
@@ -21,8 +21,11 @@ final class LayoutByLayer implements PieceLayout {
     private @Nullable PageWriter open;
     private long overhead = Integer.BYTES;
 
-    @Override
-    public void add(EncodedPatch patch, byte[] shape, int steps) {
+    /**
+     * @param shape the patch's, as it is stored
+     * @param steps the number of its list of steps
+     */
+    void add(EncodedPatch patch, byte[] shape, int steps) {
         if (open == null || !open.takes(patch)) {
             if (open != null) {
                 full.add(open.toPage());
@@ -35,13 +38,13 @@ final class LayoutByLayer implements PieceLayout {
         overhead += (long) BlockIndex.BYTES_PER_BLOCK * patch.blocks().size();
     }
 
-    @Override
-    public long overhead() {
+    /** At least the bytes that it adds to the header, beyond the patches' entries as format 3 has them. */
+    long overhead() {
         return overhead;
     }
 
-    @Override
-    public List<byte[]> toParts(byte[] stepLists) {
+    /** The whole piece. Its first part has the header and the directory. */
+    List<byte[]> toParts(byte[] stepLists) {
         List<PageWriter.Page> pages = new ArrayList<>(full);
         if (open != null) {
             pages.add(open.toPage());

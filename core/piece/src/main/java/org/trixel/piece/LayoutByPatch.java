@@ -10,20 +10,14 @@ import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.PieceFormat;
 
-/** Writes and reads format 3, in which the header lists every patch, and the blocks follow patch by patch. */
-final class LayoutByPatch implements PieceLayout {
+/** Reads format 3, in which the header lists every patch, and the blocks follow patch by patch. */
+final class LayoutByPatch {
     private static final int OWNED = 1;
     private static final int POINTS = 2;
 
-    private final ByteWriter entries = new ByteWriter(32);
-    private final List<byte[]> blocks = new ArrayList<>();
+    private LayoutByPatch() {}
 
-    @Override
-    public void add(EncodedPatch patch, byte[] shape, int steps) {
-        writeEntry(patch, shape, steps, entries);
-        patch.blocks().forEach(block -> blocks.addAll(block.parts()));
-    }
-
+    /** A patch spelt out in full, by which headers of either format are measured. */
     static void writeEntry(EncodedPatch patch, byte[] shape, int steps, ByteWriter out) {
         out.writeVarint((patch.isOwned() ? OWNED : 0) | (patch.shape() instanceof PointShape ? POINTS : 0));
         out.writeVarint(steps);
@@ -32,18 +26,7 @@ final class LayoutByPatch implements PieceLayout {
         patch.blocks().forEach(block -> out.writeVarint(block.length()));
     }
 
-    @Override
-    public long overhead() {
-        return 0;
-    }
 
-    @Override
-    public List<byte[]> toParts(byte[] stepLists) {
-        List<byte[]> parts = new ArrayList<>(1 + blocks.size());
-        parts.add(PieceHeader.withPrefix(PieceFormat.V3, Bytes.concat(stepLists, entries.toByteArray())));
-        parts.addAll(blocks);
-        return parts;
-    }
 
     /** Reads the rest of a header, which ends at {@code headerEnd} in the piece. */
     static void read(

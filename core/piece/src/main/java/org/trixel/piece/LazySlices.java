@@ -25,14 +25,9 @@ public final class LazySlices implements PieceBytes {
     private final NavigableMap<Integer, Slice> byFirstBlock = new TreeMap<>();
     private final List<PatchSteps> stepLists = new ArrayList<>();
     private final List<PatchEntry> entries = new ArrayList<>();
-    private final PieceFormat format;
     private int blocks;
     private long bytesHeld;
 
-    /** @param format that of the piece which is sliced */
-    public LazySlices(PieceFormat format) {
-        this.format = format;
-    }
 
     /** Takes what {@link PatchSlicer#slice} does. */
     public void add(boolean isOwned, long[] cells, int[] steps, PatchSlicer slicer) {
@@ -55,14 +50,14 @@ public final class LazySlices implements PieceBytes {
     }
 
     public Piece toPiece() {
-        return new Piece(this, new PieceHeader(format, stepLists, entries, true, false, 0, bytesHeld));
+        return new Piece(this, new PieceHeader(stepLists, entries, true, false, 0, bytesHeld));
     }
 
     byte[] block(int number) {
         Map.Entry<Integer, Slice> found = requireNonNull(byFirstBlock.floorEntry(number));
         Slice slice = found.getValue();
         return new PatchSlicer((Patch) slice.patch(), new FrameSlicer(Patch.MAX_CELLS))
-                .blockOf(slice.cells(), slice.steps(), number - found.getKey(), format);
+                .blockOf(slice.cells(), slice.steps(), number - found.getKey());
     }
 
     /** Unknown until every block is sliced, so the most that it could be. */

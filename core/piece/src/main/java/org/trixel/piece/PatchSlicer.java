@@ -65,13 +65,13 @@ public final class PatchSlicer {
         if (count == shape.cellCount()) {
             for (int block = 0; block < blocks.length; block++) {
                 boolean isWhole = block < shape.leadingBlocks() || steps.length == patch.steps.frameCount();
-                sliced.add(target.count(isWhole ? verified(block) : someSteps(block, steps, target.format())));
+                sliced.add(target.count(isWhole ? verified(block) : someSteps(block, steps)));
             }
             return EncodedPatch.of(isOwned, shape, units(steps), sliced);
         }
         CellMask remaining = shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(count);
         for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
-            sliced.add(target.count(someCells(block, steps, cells, remaining, target.format())));
+            sliced.add(target.count(someCells(block, steps, cells, remaining)));
         }
         if (shape instanceof GridShape grid) {
             GridShape part = new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone());
@@ -108,13 +108,13 @@ public final class PatchSlicer {
     }
 
     /** One block of a {@link #slice}. */
-    byte[] blockOf(long[] cells, int[] steps, int block, PieceFormat format) {
+    byte[] blockOf(long[] cells, int[] steps, int block) {
         PatchShape shape = patch.entry.shape();
         boolean isLeading = block < shape.leadingBlocks();
         if (countOf(cells) == shape.cellCount()) {
             return isLeading || steps.length == patch.steps.frameCount()
                     ? verified(block)
-                    : someSteps(block, steps, format);
+                    : someSteps(block, steps);
         }
         return isLeading
                 ? somePoints(cells).block()
@@ -122,8 +122,7 @@ public final class PatchSlicer {
                         block,
                         steps,
                         cells,
-                        shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(countOf(cells)),
-                        format);
+                        shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(countOf(cells)));
     }
 
     StoredPatch patch() {
@@ -155,25 +154,23 @@ public final class PatchSlicer {
         return PointWriter.encode(points.positions(), indexes, points::indexInFile);
     }
 
-    private byte[] someSteps(int block, int[] steps, PieceFormat format) {
+    private byte[] someSteps(int block, int[] steps) {
         FrameReader open = open(block);
         return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> ByteAlignedCodes.narrowed(frame(open, step)))
                                 .toList(),
-                        patch.entry.shape().cells(),
-                        format)
+                        patch.entry.shape().cells())
                 .join();
     }
 
-    private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining, PieceFormat format) {
+    private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining) {
         FrameReader open = open(block);
         return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> slicer.slice(frame(open, step), cells, remaining))
                                 .toList(),
-                        remaining,
-                        format)
+                        remaining)
                 .join();
     }
 

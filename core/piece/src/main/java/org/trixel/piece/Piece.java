@@ -68,9 +68,6 @@ public final class Piece {
                                 || box.extentOn(grid).overlaps(places)));
     }
 
-    public PieceFormat format() {
-        return header.format();
-    }
 
     /** False if {@link #openWithin} has left patches out. */
     public boolean isWhole() {
@@ -165,11 +162,7 @@ public final class Piece {
 
     /** One piece with the patches of several, as they are. Long blocks are copied once, straight to their places. */
     public static byte[] concatenate(List<byte[]> pieces) {
-        PieceFormat format = pieces.stream()
-                .map(bytes -> PieceHeader.formatOf(PieceBytes.of(bytes)))
-                .max(Comparator.naturalOrder())
-                .orElse(PieceFormat.V3);
-        PieceWriter writer = new PieceWriter(format);
+        PieceWriter writer = new PieceWriter();
         IdentityHashMap<byte[], ByteBuffer> placeholders = new IdentityHashMap<>();
         for (byte[] bytes : pieces) {
             PieceBytes source = PieceBytes.of(bytes);

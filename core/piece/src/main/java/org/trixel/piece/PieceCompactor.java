@@ -42,10 +42,7 @@ public final class PieceCompactor {
 
     private record Scattered(PointShape shape, ByteBuffer positions) implements Place {}
 
-    /** Of the first source's format. */
-    private DerivedPiece compacted = new DerivedPiece(PieceFormat.V3);
-
-    private boolean hasSource;
+    private final DerivedPiece compacted = new DerivedPiece();
     private final Map<Cells, StepStack> stacks = new LinkedHashMap<>();
 
     /** @param newIndex takes a unit's index in this piece, and gives that in the result or {@link #LEFT_OUT} */
@@ -54,10 +51,6 @@ public final class PieceCompactor {
         if (header.isUncut()) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED, "A piece that was too large to cut cannot be compacted.");
-        }
-        if (!hasSource) {
-            compacted = new DerivedPiece(header.format());
-            hasSource = true;
         }
         MemoryAccount.current().add(MemoryUse.PATCHES, header.bytesHeld());
         for (PatchEntry patch : header.patches()) {
@@ -75,11 +68,9 @@ public final class PieceCompactor {
             expect(source, kept);
             if (!kept.isEmpty() && steps.isGranule()) {
                 compacted.add(
-                        header.format() == compacted.format()
-                                ? copy(
+                        copy(
                                         source,
-                                        new PatchSteps(List.of(kept.getFirst().entry())))
-                                : StepStack.join(kept, compacted));
+                                        new PatchSteps(List.of(kept.getFirst().entry()))));
             } else if (!kept.isEmpty()) {
                 MemoryAccount.current().add(MemoryUse.PATCHES, (long) BYTES_PER_STEP * kept.size());
                 stacks.computeIfAbsent(cellsOf(source), PieceCompactor::newStack)

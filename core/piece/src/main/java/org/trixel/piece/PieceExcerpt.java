@@ -18,8 +18,8 @@ public final class PieceExcerpt {
     private PieceExcerpt() {}
 
     /** Empty if there are no patches. The bytes are charged to the current {@link MemoryAccount}. */
-    public static byte[] of(List<Patch> patches, PieceFormat format) {
-        PieceWriter writer = new PieceWriter(format);
+    public static byte[] of(List<Patch> patches) {
+        PieceWriter writer = new PieceWriter();
         FrameSlicer frames = new FrameSlicer(Patch.MAX_CELLS);
         for (Patch patch : patches) {
             PatchSlicer slicer = new PatchSlicer(patch, frames);
@@ -27,7 +27,7 @@ public final class PieceExcerpt {
             int[] steps = IntStream.range(0, patch.stepCount()).toArray();
             List<BlockParts> blocks = new ArrayList<>();
             for (int block = 0; block < entry.blockCount(); block++) {
-                byte[] bytes = slicer.blockOf(entry.shape().cells().words(), steps, block, format);
+                byte[] bytes = slicer.blockOf(entry.shape().cells().words(), steps, block);
                 MemoryAccount.current().add(MemoryUse.PIECES, 2L * bytes.length);
                 blocks.add(BlockParts.of(bytes).withBounds(entry.bounds(slicer.patch().bytes, block)));
                 YieldPoint.offer();

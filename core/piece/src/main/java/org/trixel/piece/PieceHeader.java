@@ -18,7 +18,6 @@ import org.trixel.piece.codec.PieceFormat;
  * @param bytesHeld roughly its size in the heap, with all its indexes; summed as it is read, since every scan asks
  */
 record PieceHeader(
-        PieceFormat format,
         List<PatchSteps> stepLists,
         List<PatchEntry> patches,
         boolean isWhole,
@@ -46,10 +45,6 @@ record PieceHeader(
         return out.toByteArray();
     }
 
-    static PieceFormat formatOf(PieceBytes bytes) {
-        Corruption.check(bytes.length() >= PREFIX_BYTES, "it is cut short");
-        return PieceFormat.numbered(LittleEndian.intAt(bytes.read(Integer.BYTES, Integer.BYTES), 0));
-    }
 
     static PieceHeader read(PieceBytes bytes, int maxBytes) {
         return new HeaderReader(bytes, maxBytes, _ -> true, null).read();

@@ -15,7 +15,7 @@ import org.trixel.piece.codec.PieceFormat;
  * thread-safe.
  */
 public final class PieceWriter {
-    private final PieceLayout layout;
+    private final LayoutByLayer layout = new LayoutByLayer();
     private final Map<PatchSteps, Integer> stepListNumbers = new HashMap<>();
     private final ByteWriter stepLists = new ByteWriter(32);
     private final ByteWriter scratch = new ByteWriter(32);
@@ -24,13 +24,6 @@ public final class PieceWriter {
     private @Nullable PatchSteps lastSteps;
     private int lastStepsNumber;
 
-    /** The blocks must be of that format, or of an earlier one. */
-    public PieceWriter(PieceFormat format) {
-        layout = switch (format) {
-            case V3 -> new LayoutByPatch();
-            case V4 -> new LayoutByLayer();
-        };
-    }
 
     public void add(EncodedPatch patch) {
         // Many patches in a row share one list, which is slow to hash.

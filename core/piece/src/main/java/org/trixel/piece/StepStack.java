@@ -74,7 +74,7 @@ final class StepStack {
             blocks.add(piece.count(
                     block < like.shape().leadingBlocks()
                             ? verified(first.block(block))
-                            : layer(run, block, piece.format())));
+                            : layer(run, block)));
         }
         return EncodedPatch.of(
                 like.isOwned(),
@@ -83,7 +83,7 @@ final class StepStack {
                 blocks);
     }
 
-    private static byte[] layer(List<Step> run, int block, PieceFormat format) {
+    private static byte[] layer(List<Step> run, int block) {
         IdentityHashMap<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
@@ -91,7 +91,7 @@ final class StepStack {
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
         return ByteAlignedCodes.toBlock(
-                        frames, run.getFirst().source().patch().shape().cells(), format)
+                        frames, run.getFirst().source().patch().shape().cells())
                 .join();
     }
 

@@ -117,8 +117,7 @@ class PieceFuzzTest {
             LittleEndian.putInt(
                     bytes, 3 * Integer.BYTES, LittleEndian.checksum(bytes, PieceHeader.PREFIX_BYTES, length));
         }
-        PieceBytes piece = PieceBytes.of(bytes);
-        if (PieceHeader.formatOf(piece) == PieceFormat.V4
+        if (LittleEndian.intAt(bytes, Integer.BYTES) == PieceFormat.V4.number()
                 && length >= 0
                 && length <= bytes.length - PieceHeader.PREFIX_BYTES) {
             repairPages(bytes, PieceHeader.PREFIX_BYTES + length);

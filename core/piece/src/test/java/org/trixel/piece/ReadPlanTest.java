@@ -138,7 +138,7 @@ class ReadPlanTest {
 
     /** Rectangles of noise below 10,000, added step by step as an ingest would. */
     private byte[] piece(int layers, int rows, int columns, int steps, int cells) {
-        PieceWriter writer = new PieceWriter(PieceFormat.V4);
+        PieceWriter writer = new PieceWriter();
         FrameEncoder encoder = new FrameEncoder(Patch.MAX_CELLS);
         for (int step = 0; step < steps; step++) {
             PatchSteps units = new PatchSteps(List.of(new PatchSteps.Entry(step, IngestUnit.Step.at(step))));
@@ -152,7 +152,7 @@ class ReadPlanTest {
                     float[] values = new float[cells];
                     IntStream.range(0, cells).forEach(cell -> values[cell] = 1 + random.nextInt(8000));
                     blocks.add(ByteAlignedCodes.toBlock(
-                            List.of(encoder.encode(values, shape.cells())), shape.cells(), PieceFormat.V4));
+                            List.of(encoder.encode(values, shape.cells())), shape.cells()));
                 }
                 writer.add(new EncodedPatch(true, shape, units, blocks));
             }

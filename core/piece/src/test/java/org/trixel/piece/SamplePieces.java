@@ -18,14 +18,13 @@ final class SamplePieces {
 
     static final List<Sample> ALL = LongStream.range(0, 24)
             .mapToObj(seed -> Scenario.random(seed * 7919))
-            .flatMap(scenario -> Stream.of(PieceFormat.V4, PieceFormat.V3)
-                    .flatMap(format -> scenario.cut(format).stream()
-                            .flatMap(batch -> batch.pieces().entrySet().stream())
-                            .filter(piece -> piece.getValue().length < 2500)
-                            .max(Comparator.comparingInt(piece -> piece.getValue().length))
-                            .map(piece ->
-                                    new Sample(scenario.dataset(), scenario.tiling(), piece.getKey(), piece.getValue()))
-                            .stream()))
+            .flatMap(scenario -> scenario.cut().stream()
+                    .flatMap(batch -> batch.pieces().entrySet().stream())
+                    .filter(piece -> piece.getValue().length < 2500)
+                    .max(Comparator.comparingInt(piece -> piece.getValue().length))
+                    .stream()
+                    .flatMap(piece -> Stream.of(piece.getValue(), Format3Writer.rewrite(piece.getValue()))
+                            .map(bytes -> new Sample(scenario.dataset(), scenario.tiling(), piece.getKey(), bytes))))
             .toList();
 
     private SamplePieces() {}

@@ -265,10 +265,6 @@ class WideRowsTest {
             return maxFileBytes;
         }
 
-        @Override
-        public PieceFormat format() {
-            return PieceFormat.NEWEST;
-        }
 
         @Override
         public ScratchSpace scratch() {

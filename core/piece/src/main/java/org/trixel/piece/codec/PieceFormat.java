@@ -1,15 +1,13 @@
 package org.trixel.piece.codec;
 
-/** The formats of a piece that this release reads and writes. {@code docs/storage-format.md} describes both. */
+/** The formats of a piece that this release reads. It writes only the last. {@code docs/storage-format.md} describes both. */
 public enum PieceFormat {
-    /** Blocks lie patch by patch. A federation writes it until its upgrade to the catalog's format 7 is final. */
+    /** Blocks lie patch by patch. */
     V3(3),
     /** Blocks lie layer by layer, with their bounds, and may have differences. The directory has pages with boxes. */
     V4(4);
 
-    public static final PieceFormat NEWEST = V4;
 
-    private static final int FIRST_CATALOG_FORMAT_OF_V4 = 7;
 
     private final int number;
 
@@ -17,10 +15,6 @@ public enum PieceFormat {
         this.number = number;
     }
 
-    /** The newest that every node of a federation can read. */
-    public static PieceFormat forCatalogFormat(int catalogFormat) {
-        return catalogFormat >= FIRST_CATALOG_FORMAT_OF_V4 ? V4 : V3;
-    }
 
     public static PieceFormat numbered(int number) {
         if (number != V3.number && number != V4.number) {

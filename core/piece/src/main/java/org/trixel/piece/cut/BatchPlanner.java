@@ -107,7 +107,7 @@ final class BatchPlanner {
             return ofTile;
         }
         CutterLimits limits = budget.cutterLimits();
-        UnaryOperator<StagedPatches> measure = patches -> patches.measured(budget.layers(), limits.format());
+        UnaryOperator<StagedPatches> measure = patches -> patches.measured(budget.layers());
         StagedPatches largest = Collections.max(ofTile, Comparator.comparingLong(bytes));
         return limits.compute(() -> 2 * bytes.applyAsLong(measure.apply(largest)) > bytes.applyAsLong(largest)
                 ? ofTile

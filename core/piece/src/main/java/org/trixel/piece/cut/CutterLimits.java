@@ -9,10 +9,7 @@ import org.trixel.piece.codec.PieceFormat;
  */
 public interface CutterLimits {
     /** For a cutter that has its process to itself. */
-    CutterLimits NONE = none(PieceFormat.NEWEST);
-
-    static CutterLimits none(PieceFormat format) {
-        return new CutterLimits() {
+    CutterLimits NONE = new CutterLimits() {
             @Override
             public long bandBytes() {
                 return Long.MAX_VALUE;
@@ -22,13 +19,7 @@ public interface CutterLimits {
             public <T> T compute(Supplier<T> work) {
                 return work.get();
             }
-
-            @Override
-            public PieceFormat format() {
-                return format;
-            }
-        };
-    }
+};
 
     /** The most memory that one band may take as it is read, and again once it is encoded, halo copies included. */
     long bandBytes();
@@ -45,8 +36,6 @@ public interface CutterLimits {
         }
     }
 
-    /** The newest that all who may be given its pieces can read. It never changes. */
-    PieceFormat format();
 
     /** Runs work that keeps a core busy. That work never waits for a source's {@code fetch} or for the sink. */
     <T> T compute(Supplier<T> work);

@@ -113,7 +113,7 @@ public final class HaloSupplements {
     public static ExactPart extractPart(
             Piece source, int firstPatch, int bytes, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
-        DerivedPiece part = new DerivedPiece(source.format());
+        DerivedPiece part = new DerivedPiece();
         AtomicInteger patches = new AtomicInteger();
         AtomicInteger next = new AtomicInteger(firstPatch);
         PatchCutter.forEachPatch(source, dataset, patch -> {
@@ -140,7 +140,7 @@ public final class HaloSupplements {
 
     /** As {@link #extract}, from a tile's piece as it is stored, but each block is cut only as it is read. */
     public static Piece lazilyFrom(Tile source, Piece stored, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
-        LazySlices slices = new LazySlices(stored.format());
+        LazySlices slices = new LazySlices();
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PatchCutter.forEachPatch(PieceSplitter.lazily(source, stored, dataset, Halo.NONE, tiling), dataset, patch -> {
             if (patch.isOwned()) {
@@ -158,7 +158,7 @@ public final class HaloSupplements {
             Tile target,
             PatchCutter cutter,
             BiConsumer<List<PatchCutter.Part>, DerivedPiece> addPatch) {
-        DerivedPiece supplement = new DerivedPiece(source.format());
+        DerivedPiece supplement = new DerivedPiece();
         try {
             PatchCutter.forEachPatch(source, dataset, patch -> {
                 if (patch.isOwned()) {

@@ -53,7 +53,7 @@ public final class PieceSplitter {
     public static Map<Tile, byte[]> toFirstThatFit(
             List<Tile> targets, Piece source, Dataset dataset, Halo halo, Tiling tiling) {
         List<DerivedPiece> cuts = new ArrayList<>();
-        targets.forEach(_ -> cuts.add(new DerivedPiece(source.format())));
+        targets.forEach(_ -> cuts.add(new DerivedPiece()));
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PatchCutter.forEachPatch(source.unmarked(), dataset, patch -> {
             Function<Tile, List<PatchCutter.Part>> parts = cutter.partsOf(patch);
@@ -76,7 +76,7 @@ public final class PieceSplitter {
 
     /** As {@link #to}, but each block is cut only as it is read. */
     public static Piece lazilyTo(Tile tile, Piece stored, Dataset dataset, Halo halo, Tiling tiling) {
-        LazySlices slices = new LazySlices(stored.format());
+        LazySlices slices = new LazySlices();
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PatchCutter.forEachPatch(
                 stored.unmarked(),

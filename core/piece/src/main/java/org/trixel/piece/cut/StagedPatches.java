@@ -55,13 +55,13 @@ record StagedPatches(
     }
 
     /** Encodes them once, only to learn their size. */
-    StagedPatches measured(int layers, PieceFormat format) {
-        int bytes = encode(layers, format).stream().mapToInt(EncodedPatch::size).sum();
+    StagedPatches measured(int layers) {
+        int bytes = encode(layers).stream().mapToInt(EncodedPatch::size).sum();
         return new StagedPatches(group, index, isOwned, steps, frames, positions, OptionalInt.of(bytes));
     }
 
     /** Reads the frames, and joins those of each patch and layer into a block. */
-    List<EncodedPatch> encode(int layers, PieceFormat format) {
+    List<EncodedPatch> encode(int layers) {
         YieldPoint.offer();
         List<List<byte[]>> byStep =
                 frames.stream().map(step -> step.read(index)).toList();
@@ -72,7 +72,7 @@ record StagedPatches(
             for (int layer = 0; layer < layers; layer++) {
                 int frame = patches.size() * layers + layer;
                 blocks.add(ByteAlignedCodes.toBlock(
-                        byStep.stream().map(step -> step.get(frame)).toList(), shape.cells(), format));
+                        byStep.stream().map(step -> step.get(frame)).toList(), shape.cells()));
             }
             patches.add(
                     shape instanceof PointShape ofPoints

@@ -76,12 +76,11 @@ final class StagedPiece implements PlannedPiece {
 
     @Override
     public byte[] encode() {
-        PieceFormat format = budget.cutterLimits().format();
-        PieceWriter writer = new PieceWriter(format);
+        PieceWriter writer = new PieceWriter();
         // Frames that compress well take far more than the memory that was set aside, so those are read in turn.
         boolean isMeasured = patches.getFirst().encodedBytes().isPresent();
         ParallelLoop.range(patches.size(), isMeasured ? 0 : blockBytes / Float.BYTES)
-                .mapToObj(index -> patches.get(index).encode(budget.layers(), format))
+                .mapToObj(index -> patches.get(index).encode(budget.layers()))
                 .toList()
                 .forEach(group -> group.forEach(writer::add));
         return writer.toBytes();

@@ -22,10 +22,6 @@ import org.trixel.piece.codec.PieceFormat;
 
 class CutterLimitsTest {
     private record Bands(long bandBytes) implements CutterLimits {
-        @Override
-        public PieceFormat format() {
-            return PieceFormat.NEWEST;
-        }
 
         @Override
         public <T> T compute(Supplier<T> work) {

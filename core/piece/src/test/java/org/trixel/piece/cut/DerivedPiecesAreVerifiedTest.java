@@ -111,7 +111,7 @@ class DerivedPiecesAreVerifiedTest {
 
     private static byte[] copy(UnaryOperator<List<EncodedPatch>> fault) {
         GridPatch patch = (GridPatch) onlyPatch();
-        DerivedPiece copy = new DerivedPiece(PieceFormat.NEWEST);
+        DerivedPiece copy = new DerivedPiece();
         EncodedPatch whole = new PatchSlicer(patch, new FrameSlicer(Patch.MAX_CELLS))
                 .slice(true, patch.rowMasks(), new int[] {0}, copy);
         fault.apply(List.of(whole)).forEach(copy::add);

@@ -1,5 +1,6 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -19,50 +20,51 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
 import org.trixel.piece.codec.BlockBounds;
+import org.trixel.piece.Format3Writer;
 import org.trixel.piece.codec.PieceFormat;
 
-/** Both formats hold the same cells, and nothing of format 4 comes out of pieces of format 3. */
+/** Both formats hold the same cells, and so does whatever is derived from them. */
 class PieceFormatsTest {
     @Property(tries = 40, shrinking = ShrinkingMode.OFF)
     void bothFormatsGiveEachTileTheSameCells(@ForAll long seed) {
-        Scenario scenario = Scenario.random(seed);
-
-        assertThat(digests(scenario.cut(PieceFormat.V3))).isEqualTo(digests(scenario.cut(PieceFormat.V4)));
+        for (Batch batch : Scenario.random(seed).cut()) {
+            batch.pieces().values().forEach(piece -> assertThat(digestOf(Format3Writer.rewrite(piece))).isEqualTo(digestOf(piece)));
+        }
     }
 
     @Property(tries = 40, shrinking = ShrinkingMode.OFF)
-    void aDerivedPieceHasItsSourcesFormat(@ForAll long seed, @ForAll PieceFormat format) {
+    void piecesDerivedFromEitherFormatHaveTheSameCells(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);
-        Dataset dataset = scenario.dataset();
-        for (Map.Entry<Tile, byte[]> stored : firstPieces(scenario.cut(format))) {
-            Tile tile = stored.getKey();
-            Tile child = new Tile(new Trixel(4 * tile.trixel().id()), tile.period());
-            Piece source = Piece.open(PieceBytes.of(stored.getValue()));
-            PieceCompactor compactor = new PieceCompactor();
-            compactor.add(PieceBytes.of(stored.getValue()), unit -> unit);
-            List<byte[]> pieces = new ArrayList<>(List.of(
-                    stored.getValue(),
-                    compactor.toBytes(),
-                    HaloSupplements.join(List.of(stored.getValue())),
-                    PieceSplitter.to(child, source, dataset, dataset.halo(), scenario.tiling())));
-            HaloSupplements.extract(source, dataset, child, new Halo(500_000_000, 0), scenario.tiling())
-                    .ifPresent(pieces::add);
-
-            assertThat(pieces.stream()
-                            .map(bytes -> Piece.open(PieceBytes.of(bytes)).format()))
-                    .containsOnly(format);
+        for (Map.Entry<Tile, byte[]> stored : firstPieces(scenario.cut())) {
+            assertThat(digestsOfDerived(scenario, stored.getKey(), Format3Writer.rewrite(stored.getValue())))
+                    .isEqualTo(digestsOfDerived(scenario, stored.getKey(), stored.getValue()));
         }
+    }
+
+    private static List<Long> digestsOfDerived(Scenario scenario, Tile tile, byte[] stored) {
+        Dataset dataset = scenario.dataset();
+        Tile child = new Tile(new Trixel(4 * tile.trixel().id()), tile.period());
+        Piece source = Piece.open(PieceBytes.of(stored));
+        PieceCompactor compactor = new PieceCompactor();
+        compactor.add(PieceBytes.of(stored), unit -> unit);
+        List<byte[]> pieces = new ArrayList<>(List.of(
+                compactor.toBytes(),
+                HaloSupplements.join(List.of(stored)),
+                PieceSplitter.to(child, source, dataset, dataset.halo(), scenario.tiling())));
+        HaloSupplements.extract(source, dataset, child, new Halo(500_000_000, 0), scenario.tiling())
+                .ifPresent(pieces::add);
+        return pieces.stream().map(PieceFormatsTest::digestOf).toList();
     }
 
     @Property(tries = 40, shrinking = ShrinkingMode.OFF)
     void piecesOfBothFormatsAreCompactedTogether(@ForAll long seed, @ForAll boolean isOldFirst) {
         Scenario scenario = Scenario.random(seed);
-        List<Batch> old = scenario.cut(PieceFormat.V3);
-        for (Map.Entry<Tile, byte[]> stored : firstPieces(scenario.cut(PieceFormat.V4))) {
+        List<Batch> old = scenario.cut();
+        for (Map.Entry<Tile, byte[]> stored : firstPieces(scenario.cut())) {
             List<byte[]> sources = new ArrayList<>(List.of(stored.getValue()));
             old.stream()
                     .filter(batch -> batch.pieces().containsKey(stored.getKey()))
-                    .forEach(batch -> sources.add(batch.pieces().get(stored.getKey())));
+                    .forEach(batch -> sources.add(Format3Writer.rewrite(requireNonNull(batch.pieces().get(stored.getKey())))));
             PieceCompactor compactor = new PieceCompactor();
             (isOldFirst ? sources.reversed() : sources)
                     .forEach(piece -> compactor.add(PieceBytes.of(piece), unit -> unit));
@@ -105,11 +107,6 @@ class PieceFormatsTest {
                 .toList();
     }
 
-    private static Map<Tile, Long> digests(List<Batch> batches) {
-        return batches.stream()
-                .flatMap(batch -> batch.pieces().entrySet().stream())
-                .collect(Collectors.toMap(Map.Entry::getKey, piece -> digestOf(piece.getValue()), Long::sum));
-    }
 
     private static long digestOf(byte[] piece) {
         return CellHashes.digestOf(PieceBytes.of(piece));

@@ -39,6 +39,7 @@ import org.trixel.piece.CellHashes;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
+import org.trixel.piece.Format3Writer;
 import org.trixel.piece.codec.PieceFormat;
 
 /** A piece that is cut down is compared with what the {@link PieceCutter} gives at the finer tiling. */
@@ -183,18 +184,17 @@ class PieceSplitterPropertiesTest {
     @Property(tries = 30)
     void aPieceCutToItsOwnTileIsUnchangedAndItsCorruptionIsNoticed(@ForAll long seed, @ForAll PieceFormat format) {
         Scenario scenario = Scenario.random(seed);
-        List<Batch> batches = scenario.cut(format);
+        List<Batch> batches = scenario.cut();
         for (Tile tile : someTiles(batches, new Random(seed))) {
-            byte[] piece = piecesOf(batches, tile).getFirst();
+            byte[] cut = piecesOf(batches, tile).getFirst();
+            byte[] piece = format == PieceFormat.V3 ? Format3Writer.rewrite(cut) : cut;
             List<byte[]> again = recut(scenario, List.of(piece), List.of(tile)).getOrDefault(tile, List.of());
-            if (format == PieceFormat.V3) {
-                assertThat(again).containsExactly(piece);
-            } else {
+            assertThat(again).hasSize(1);
+            assertThat(CellHashes.digestOf(PieceBytes.of(again.getFirst())))
+                    .isEqualTo(CellHashes.digestOf(PieceBytes.of(piece)));
+            if (format == PieceFormat.V4) {
                 // Its shapes and lists of steps may be numbered anew, and a number may take a byte more.
-                assertThat(again).hasSize(1);
                 assertThat(again.getFirst().length).isCloseTo(piece.length, withinPercentage(1));
-                assertThat(CellHashes.digestOf(PieceBytes.of(again.getFirst())))
-                        .isEqualTo(CellHashes.digestOf(PieceBytes.of(piece)));
             }
 
             byte[] damaged = Arrays.copyOf(piece, piece.length);

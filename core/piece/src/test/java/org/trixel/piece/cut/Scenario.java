@@ -74,12 +74,8 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
     }
 
     public List<Batch> cut() {
-        return cut(PieceFormat.NEWEST);
-    }
-
-    public List<Batch> cut(PieceFormat format) {
         List<Batch> batches = new ArrayList<>();
-        PieceCutter cutter = new PieceCutter(dataset, tiling, budgetBytes, CutterLimits.none(format), batches::add);
+        PieceCutter cutter = new PieceCutter(dataset, tiling, budgetBytes, CutterLimits.NONE, batches::add);
         sources.forEach(cutter::add);
         cutter.finish();
         return batches;

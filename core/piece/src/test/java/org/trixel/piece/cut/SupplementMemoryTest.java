@@ -114,7 +114,7 @@ class SupplementMemoryTest {
         long[] allCells = new long[ROWS];
         Arrays.fill(allCells, -1);
         PatchSteps steps = new PatchSteps(List.of(new PatchSteps.Entry(0, IngestUnit.Step.at(0))));
-        PieceWriter writer = new PieceWriter(PieceFormat.NEWEST);
+        PieceWriter writer = new PieceWriter();
         writer.add(EncodedPatch.of(
                 true, new GridShape(0, 0, allCells), steps, Collections.nCopies(layers, compressedBlock())));
         return writer.toBytes();

@@ -15,10 +15,6 @@ import org.trixel.piece.codec.PieceFormat;
 /** The limits of a node that has a disk. It remembers every file that it has given out. */
 public record TemporaryScratch(long bandBytes, long maxFileBytes, List<FileChannel> files)
         implements CutterLimits, ScratchSpace {
-    @Override
-    public PieceFormat format() {
-        return PieceFormat.NEWEST;
-    }
 
     public TemporaryScratch(long bandBytes, long maxFileBytes) {
         this(bandBytes, maxFileBytes, new ArrayList<>());

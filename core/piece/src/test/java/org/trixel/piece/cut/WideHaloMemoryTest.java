@@ -93,10 +93,6 @@ class WideHaloMemoryTest {
 
     private static CutterLimits confinedTo(long bytes) {
         return new CutterLimits() {
-            @Override
-            public PieceFormat format() {
-                return PieceFormat.NEWEST;
-            }
 
             @Override
             public long bandBytes() {

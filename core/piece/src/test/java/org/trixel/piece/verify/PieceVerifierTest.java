@@ -114,7 +114,7 @@ class PieceVerifierTest {
                         patch.isOwned(),
                         oneCell,
                         new int[] {patch.stepCount() - 1},
-                        new DerivedPiece(PieceFormat.NEWEST)));
+                        new DerivedPiece()));
 
         assertThat(assertRefused(sample.with(patches))).contains("twice");
     }
@@ -331,7 +331,7 @@ class PieceVerifierTest {
             for (Patch patch : patches()) {
                 int[] steps = IntStream.range(0, patch.stepCount()).toArray();
                 encoded.add(slicerOf(patch)
-                        .slice(patch.isOwned(), cellsOf(patch), steps, new DerivedPiece(PieceFormat.NEWEST)));
+                        .slice(patch.isOwned(), cellsOf(patch), steps, new DerivedPiece()));
             }
             return encoded;
         }
@@ -344,7 +344,7 @@ class PieceVerifierTest {
         }
 
         Sample with(List<EncodedPatch> patches) {
-            PieceWriter writer = new PieceWriter(PieceFormat.NEWEST);
+            PieceWriter writer = new PieceWriter();
             patches.forEach(writer::add);
             return new Sample(scenario, tile, writer.toBytes());
         }

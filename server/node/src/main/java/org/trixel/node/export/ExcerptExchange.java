@@ -96,7 +96,7 @@ record ExcerptExchange(PeerNetwork network, CatalogView catalog, DataServices da
                                     && patch.times().overlaps(window.times())
                                     && patch.extent().overlaps(window.region()))
                             .toList();
-            return PieceExcerpt.of(wanted, piece.format());
+            return PieceExcerpt.of(wanted);
         });
     }
 }

@@ -275,12 +275,7 @@ final class StreamingIngestService {
     }
 
     private CutterLimits limitsOf(IngestMemoryPlan memoryPlan) {
-        PieceFormat format = PieceFormat.forCatalogFormat(catalog.view().format());
         return new CutterLimits() {
-            @Override
-            public PieceFormat format() {
-                return format;
-            }
 
             @Override
             public long bandBytes() {

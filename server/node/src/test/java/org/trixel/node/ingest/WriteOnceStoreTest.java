@@ -33,7 +33,7 @@ class WriteOnceStoreTest {
     private static final PieceKey KEY = new PieceKey(BATCH, Tile.timeless(new Trixel(128)));
     private static final PieceKey NEW_KEY = new PieceKey(BATCH, Tile.timeless(new Trixel(129)));
     private static final byte[] FIRST = SamplePiece.bytes();
-    private static final byte[] OTHER = new PieceWriter(PieceFormat.NEWEST).toBytes();
+    private static final byte[] OTHER = new PieceWriter().toBytes();
 
     private PieceStore disk;
     private LocalPieces pieces;

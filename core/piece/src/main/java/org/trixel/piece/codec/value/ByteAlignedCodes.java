@@ -32,19 +32,16 @@ public final class ByteAlignedCodes {
     private ByteAlignedCodes() {}
 
     /** As {@link FrameEncoder#toBlockParts}, with the codes padded, as {@link Differences} if those are on, or as they are, whichever is shortest. */
-    public static BlockParts toBlock(List<byte[]> frames, CellMask cells, PieceFormat format) {
-        return toBlock(frames, cells, format, WRITES_DIFFERENCES);
+    public static BlockParts toBlock(List<byte[]> frames, CellMask cells) {
+        return toBlock(frames, cells, WRITES_DIFFERENCES);
     }
 
-    static BlockParts toBlock(List<byte[]> frames, CellMask cells, PieceFormat format, boolean triesDifferences) {
+    static BlockParts toBlock(List<byte[]> frames, CellMask cells, boolean triesDifferences) {
         BlockParts block = FrameEncoder.toBlockParts(frames);
         boolean isCompressed = ChecksummedBlock.isCompressed(block);
-        if (!isCompressed && format == PieceFormat.V3) {
-            return block;
-        }
         FrameReader stored = new FrameReader(block.join(), frames.size(), cells);
         Optional<BlockParts> widened = isCompressed ? widenedIfShorter(block, frames, stored) : Optional.empty();
-        Optional<BlockParts> differenced = format == PieceFormat.V3 || !triesDifferences
+        Optional<BlockParts> differenced = !triesDifferences
                 ? Optional.empty()
                 : DifferenceEncoder.ifShorter(
                         frames, stored, cells, widened.orElse(block).length());

@@ -33,7 +33,7 @@ class ByteAlignedCodesTest {
                         new FrameEncoder(CellMask.MAX_CELLS).encode(new LayerValues.Doubles(step, packing), all, CELLS))
                 .toList();
 
-        byte[] block = ByteAlignedCodes.toBlock(frames, CELLS, PieceFormat.V3).join();
+        byte[] block = ByteAlignedCodes.toBlock(frames, CELLS).join();
 
         assertThat(block.length).isLessThan(FrameEncoder.toBlock(frames).length);
         FrameReader stored = new FrameReader(block, steps.size(), CELLS);

@@ -42,14 +42,13 @@ class DifferencesTest {
     private final Random random = RandomSearch.random();
 
     private record Sample(CellMask cells, List<LayerValues> steps) {
-        BlockParts encode(PieceFormat format) {
+        BlockParts encode(boolean triesDifferences) {
             FrameEncoder encoder = new FrameEncoder(CellMask.MAX_CELLS);
             int[] all = IntStream.range(0, cells.count()).toArray();
             return ByteAlignedCodes.toBlock(
                     steps.stream().map(step -> encoder.encode(step, all, cells)).toList(),
                     cells,
-                    format,
-                    /* triesDifferences= */ true);
+                    triesDifferences);
         }
     }
 
@@ -59,12 +58,12 @@ class DifferencesTest {
         int trials = RandomSearch.tries(600);
         for (int trial = 0; trial < trials; trial++) {
             Sample sample = sample(randomCells(), ROUNDINGS.get(trial % ROUNDINGS.size()), random.nextInt(3) == 0);
-            BlockParts block = sample.encode(PieceFormat.V4);
-            byte[] earlier = sample.encode(PieceFormat.V3).join();
+            BlockParts block = sample.encode(/* triesDifferences= */ true);
+            byte[] plain = sample.encode(/* triesDifferences= */ false).join();
             differenced += hasDifferences(block.join()) ? 1 : 0;
 
-            assertThat(hasDifferences(earlier)).isFalse();
-            assertThat(block.length()).isLessThanOrEqualTo(earlier.length);
+            assertThat(hasDifferences(plain)).isFalse();
+            assertThat(block.length()).isLessThanOrEqualTo(plain.length);
             FrameReader frames = new FrameReader(block.join(), sample.steps().size(), sample.cells());
             for (int step = 0; step < sample.steps().size(); step++) {
                 double[] values = new double[CellMask.MAX_CELLS + Long.SIZE];
@@ -91,7 +90,7 @@ class DifferencesTest {
             double offset = kind == 0 ? 0 : -0.123456789;
             random.setSeed(1);
             lengths[kind] = sample(all, x -> (float) (Math.rint(x * 64 + 0.5) * step + offset), false)
-                    .encode(PieceFormat.V4)
+                    .encode(/* triesDifferences= */ true)
                     .length();
         }
         assertThat(lengths[1]).isLessThan(lengths[0] * 21 / 20);
@@ -103,8 +102,8 @@ class DifferencesTest {
         IntStream.range(0, rain.length / 2).forEach(cell -> rain[cell] = 1 + cell);
         Sample sample = new Sample(CellMask.first(rain.length), List.of(new LayerValues.Floats(rain, Packing.NONE)));
 
-        assertThat(sample.encode(PieceFormat.V4).join())
-                .isEqualTo(sample.encode(PieceFormat.V3).join());
+        assertThat(sample.encode(/* triesDifferences= */ true).join())
+                .isEqualTo(sample.encode(/* triesDifferences= */ false).join());
     }
 
     /** With its checksum made right again, a block may give other values, but nothing worse. */
@@ -112,7 +111,7 @@ class DifferencesTest {
     void damageGivesAnError() {
         for (int trial = 0; trial < RandomSearch.tries(150); trial++) {
             Sample sample = sample(randomCells(), ROUNDINGS.get(trial % ROUNDINGS.size()), false);
-            byte[] block = sample.encode(PieceFormat.V4).join();
+            byte[] block = sample.encode(/* triesDifferences= */ true).join();
             for (int turn = 0; turn < 40; turn++) {
                 byte[] damaged = block.clone();
                 damaged[random.nextInt(turn % 2 == 0 ? damaged.length : Math.min(60, damaged.length))] ^=
