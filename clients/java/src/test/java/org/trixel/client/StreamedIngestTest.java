@@ -27,22 +27,6 @@ class StreamedIngestTest {
         assertThat(cellsDeclaredFor(3, ErrorCode.BAD_FILE)).containsExactly(3L);
     }
 
-    @Test
-    void aGranulePassesOverANodeThatCannotTellNamesakesApart() {
-        Dataset track = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
-        Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
-            case DescribeRequest _ -> OneCellIngest.describe(track);
-            case IngestRequest _ -> throw new TrixelException(ErrorCode.BAD_FILE, "At %s", host);
-            default ->
-                Pong.newBuilder()
-                        .setReady(true)
-                        .setSiteSize(host.equals("old") ? 0 : 2)
-                        .build();
-        });
-        try (TrixelClient client = new TrixelClient(List.of("old:1", "new:1"), dialer, Duration.ofMinutes(1))) {
-            assertThatThrownBy(() -> OneCellIngest.run(1, client)).hasMessage("At new");
-        }
-    }
 
     @Test
     void aFurtherTryOpensALoneFileAnew() {

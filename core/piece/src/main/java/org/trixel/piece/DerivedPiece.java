@@ -5,7 +5,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
-import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Builds a piece out of other pieces, within a limit on its size, for a split, a compaction or a halo supplement.
@@ -29,8 +28,6 @@ public final class DerivedPiece {
     private long length;
     private long heapBytes;
     private long expectedDigest;
-
-
 
     /**
      * Counts a block of the next patch against the limit, and returns it. Fails with {@link ErrorCode#LIMIT_EXCEEDED}.

@@ -1,14 +1,11 @@
 package org.trixel.piece;
 
-import com.google.common.primitives.Bytes;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.PieceFormat;
 
 /** Reads format 3, in which the header lists every patch, and the blocks follow patch by patch. */
 final class LayoutByPatch {
@@ -25,8 +22,6 @@ final class LayoutByPatch {
         out.writeVarint(patch.blocks().size());
         patch.blocks().forEach(block -> out.writeVarint(block.length()));
     }
-
-
 
     /** Reads the rest of a header, which ends at {@code headerEnd} in the piece. */
     static void read(

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameSlicer;
 
 /**
@@ -27,7 +26,6 @@ public final class LazySlices implements PieceBytes {
     private final List<PatchEntry> entries = new ArrayList<>();
     private int blocks;
     private long bytesHeld;
-
 
     /** Takes what {@link PatchSlicer#slice} does. */
     public void add(boolean isOwned, long[] cells, int[] steps, PatchSlicer slicer) {

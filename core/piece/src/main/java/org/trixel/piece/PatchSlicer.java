@@ -10,7 +10,6 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
@@ -112,9 +111,7 @@ public final class PatchSlicer {
         PatchShape shape = patch.entry.shape();
         boolean isLeading = block < shape.leadingBlocks();
         if (countOf(cells) == shape.cellCount()) {
-            return isLeading || steps.length == patch.steps.frameCount()
-                    ? verified(block)
-                    : someSteps(block, steps);
+            return isLeading || steps.length == patch.steps.frameCount() ? verified(block) : someSteps(block, steps);
         }
         return isLeading
                 ? somePoints(cells).block()

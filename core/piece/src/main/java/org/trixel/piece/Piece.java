@@ -3,7 +3,6 @@ package org.trixel.piece;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -22,7 +21,6 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameReader;
 
 /**
@@ -67,7 +65,6 @@ public final class Piece {
                         box -> !(dataset.schema().geometry() instanceof RectilinearGrid grid)
                                 || box.extentOn(grid).overlaps(places)));
     }
-
 
     /** False if {@link #openWithin} has left patches out. */
     public boolean isWhole() {

@@ -12,7 +12,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Compacts several pieces of the same tile and dataset into one. A holder runs it when the batches of many small
@@ -68,9 +67,7 @@ public final class PieceCompactor {
             expect(source, kept);
             if (!kept.isEmpty() && steps.isGranule()) {
                 compacted.add(
-                        copy(
-                                        source,
-                                        new PatchSteps(List.of(kept.getFirst().entry()))));
+                        copy(source, new PatchSteps(List.of(kept.getFirst().entry()))));
             } else if (!kept.isEmpty()) {
                 MemoryAccount.current().add(MemoryUse.PATCHES, (long) BYTES_PER_STEP * kept.size());
                 stacks.computeIfAbsent(cellsOf(source), PieceCompactor::newStack)

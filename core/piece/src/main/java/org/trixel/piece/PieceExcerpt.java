@@ -7,7 +7,6 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameSlicer;
 
 /**

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.PieceFormat;
 
@@ -45,7 +44,6 @@ record PieceHeader(
         return out.toByteArray();
     }
 
-
     static PieceHeader read(PieceBytes bytes, int maxBytes) {
         return new HeaderReader(bytes, maxBytes, _ -> true, null).read();
     }
@@ -66,6 +64,6 @@ record PieceHeader(
     }
 
     PieceHeader unmarked() {
-        return new PieceHeader(format, stepLists, patches, isWhole, false, bytesRead, bytesHeld);
+        return new PieceHeader(stepLists, patches, isWhole, false, bytesRead, bytesHeld);
     }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Serialises {@link EncodedPatch}es as one piece: a header that lists them, and then their blocks. It keeps references
@@ -23,7 +22,6 @@ public final class PieceWriter {
     private long blockBytes;
     private @Nullable PatchSteps lastSteps;
     private int lastStepsNumber;
-
 
     public void add(EncodedPatch patch) {
         // Many patches in a row share one list, which is slow to hash.

@@ -7,7 +7,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
 
@@ -72,9 +71,7 @@ final class StepStack {
         List<byte[]> blocks = new ArrayList<>();
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(piece.count(
-                    block < like.shape().leadingBlocks()
-                            ? verified(first.block(block))
-                            : layer(run, block)));
+                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block)));
         }
         return EncodedPatch.of(
                 like.isOwned(),

@@ -117,9 +117,8 @@ class PieceFuzzTest {
             LittleEndian.putInt(
                     bytes, 3 * Integer.BYTES, LittleEndian.checksum(bytes, PieceHeader.PREFIX_BYTES, length));
         }
-        if (LittleEndian.intAt(bytes, Integer.BYTES) == PieceFormat.V4.number()
-                && length >= 0
-                && length <= bytes.length - PieceHeader.PREFIX_BYTES) {
+        PieceBytes piece = PieceBytes.of(bytes);
+        if (length >= 0 && length <= bytes.length - PieceHeader.PREFIX_BYTES && LittleEndian.intAt(bytes, Integer.BYTES) == PieceFormat.V4.number()) {
             repairPages(bytes, PieceHeader.PREFIX_BYTES + length);
         }
         for (PatchEntry patch : PieceHeader.read(piece, bytes.length).patches()) {

@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.Scenario;
 
 /** Small pieces of every geometry and encoding. */

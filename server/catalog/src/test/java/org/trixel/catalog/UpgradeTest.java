@@ -78,6 +78,25 @@ class UpgradeTest {
     }
 
     @Test
+    void aNodeStopsBesideAProgramThatIsTooOld(@TempDir Path root) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            foundInOldestFormat(nodes);
+            Description asItWas = nodes.describe("c1");
+            nodes.stop("c1");
+            nodes.stop("b1");
+            Server older =
+                    answerAs(nodes, "c1", asItWas.toBuilder().setNewestFormat(7).build());
+            try {
+                TestNode refused = nodes.start("b1");
+                assertThat(refused.awaitFatal()).hasMessageContainingAll("before 0.3.0: c1", "Stop every node");
+                assertThat(refused.catalog.isReady()).isFalse();
+            } finally {
+                older.shutdownNow().awaitTermination();
+            }
+        }
+    }
+
+    @Test
     void aMemberThatWasRemovedAfterABackupDoesNotHoldTheFormatBack(@TempDir Path root) throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
             foundInOldestFormat(nodes);

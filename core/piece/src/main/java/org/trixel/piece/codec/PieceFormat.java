@@ -7,14 +7,11 @@ public enum PieceFormat {
     /** Blocks lie layer by layer, with their bounds, and may have differences. The directory has pages with boxes. */
     V4(4);
 
-
-
     private final int number;
 
     PieceFormat(int number) {
         this.number = number;
     }
-
 
     public static PieceFormat numbered(int number) {
         if (number != V3.number && number != V4.number) {

@@ -1,7 +1,6 @@
 package org.trixel.piece.cut;
 
 import java.util.function.Supplier;
-import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Limits the memory and processor time of a {@link PieceCutter} that shares its process with other work. A node that
@@ -10,16 +9,16 @@ import org.trixel.piece.codec.PieceFormat;
 public interface CutterLimits {
     /** For a cutter that has its process to itself. */
     CutterLimits NONE = new CutterLimits() {
-            @Override
-            public long bandBytes() {
-                return Long.MAX_VALUE;
-            }
+        @Override
+        public long bandBytes() {
+            return Long.MAX_VALUE;
+        }
 
-            @Override
-            public <T> T compute(Supplier<T> work) {
-                return work.get();
-            }
-};
+        @Override
+        public <T> T compute(Supplier<T> work) {
+            return work.get();
+        }
+    };
 
     /** The most memory that one band may take as it is read, and again once it is encoded, halo copies included. */
     long bandBytes();
@@ -35,7 +34,6 @@ public interface CutterLimits {
             throw CutBudget.cellsTooLarge();
         }
     }
-
 
     /** Runs work that keeps a core busy. That work never waits for a source's {@code fetch} or for the sink. */
     <T> T compute(Supplier<T> work);

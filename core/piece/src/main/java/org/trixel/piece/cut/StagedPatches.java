@@ -11,7 +11,6 @@ import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PointShape;
 import org.trixel.piece.PointWriter;
 import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 
 /**

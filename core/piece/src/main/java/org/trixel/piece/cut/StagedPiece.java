@@ -9,7 +9,6 @@ import java.util.Set;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PieceWriter;
-import org.trixel.piece.codec.PieceFormat;
 
 /** The {@link StagedPatches} that will make one piece. */
 final class StagedPiece implements PlannedPiece {

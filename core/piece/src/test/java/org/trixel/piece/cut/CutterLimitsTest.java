@@ -18,7 +18,6 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.Patch;
-import org.trixel.piece.codec.PieceFormat;
 
 class CutterLimitsTest {
     private record Bands(long bandBytes) implements CutterLimits {

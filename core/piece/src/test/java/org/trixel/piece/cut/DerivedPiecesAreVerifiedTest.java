@@ -32,7 +32,6 @@ import org.trixel.piece.PatchSteps;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameSlicer;
 import org.trixel.testing.fixtures.ArraySource;
 

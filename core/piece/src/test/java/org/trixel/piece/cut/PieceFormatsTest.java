@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -15,20 +14,22 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.CellHashes;
+import org.trixel.piece.Format3Writer;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
 import org.trixel.piece.codec.BlockBounds;
-import org.trixel.piece.Format3Writer;
-import org.trixel.piece.codec.PieceFormat;
 
 /** Both formats hold the same cells, and so does whatever is derived from them. */
 class PieceFormatsTest {
     @Property(tries = 40, shrinking = ShrinkingMode.OFF)
     void bothFormatsGiveEachTileTheSameCells(@ForAll long seed) {
         for (Batch batch : Scenario.random(seed).cut()) {
-            batch.pieces().values().forEach(piece -> assertThat(digestOf(Format3Writer.rewrite(piece))).isEqualTo(digestOf(piece)));
+            batch.pieces()
+                    .values()
+                    .forEach(piece ->
+                            assertThat(digestOf(Format3Writer.rewrite(piece))).isEqualTo(digestOf(piece)));
         }
     }
 
@@ -64,7 +65,8 @@ class PieceFormatsTest {
             List<byte[]> sources = new ArrayList<>(List.of(stored.getValue()));
             old.stream()
                     .filter(batch -> batch.pieces().containsKey(stored.getKey()))
-                    .forEach(batch -> sources.add(Format3Writer.rewrite(requireNonNull(batch.pieces().get(stored.getKey())))));
+                    .forEach(batch -> sources.add(
+                            Format3Writer.rewrite(requireNonNull(batch.pieces().get(stored.getKey())))));
             PieceCompactor compactor = new PieceCompactor();
             (isOldFirst ? sources.reversed() : sources)
                     .forEach(piece -> compactor.add(PieceBytes.of(piece), unit -> unit));
@@ -106,7 +108,6 @@ class PieceFormatsTest {
                 .map(piece -> Map.entry(piece.getKey(), piece.getValue()))
                 .toList();
     }
-
 
     private static long digestOf(byte[] piece) {
         return CellHashes.digestOf(PieceBytes.of(piece));

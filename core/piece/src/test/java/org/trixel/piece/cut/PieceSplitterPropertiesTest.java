@@ -36,10 +36,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.CellHashes;
+import org.trixel.piece.Format3Writer;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
-import org.trixel.piece.Format3Writer;
 import org.trixel.piece.codec.PieceFormat;
 
 /** A piece that is cut down is compared with what the {@link PieceCutter} gives at the finer tiling. */

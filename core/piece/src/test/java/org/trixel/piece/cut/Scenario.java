@@ -31,7 +31,6 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.testing.fixtures.ArraySource;
 
 /** A random ingest that leans to poles, the seam, trixel edges and bucket edges. */

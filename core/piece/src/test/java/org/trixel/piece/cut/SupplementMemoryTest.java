@@ -34,7 +34,6 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceWriter;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.PieceFormat;
 
 /**
  * A halo supplement may be far larger than its source, since some cells of a block need not compress as all of them

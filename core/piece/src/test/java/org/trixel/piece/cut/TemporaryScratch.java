@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.trixel.piece.codec.PieceFormat;
 
 /** The limits of a node that has a disk. It remembers every file that it has given out. */
 public record TemporaryScratch(long bandBytes, long maxFileBytes, List<FileChannel> files)

@@ -28,7 +28,6 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.testing.fixtures.ArraySource;
 
 /**

@@ -51,7 +51,6 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceWriter;
 import org.trixel.piece.PointShape;
 import org.trixel.piece.PointWriter;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.codec.value.FrameSlicer;
@@ -109,12 +108,8 @@ class PieceVerifierTest {
         Arrays.fill(oneCell, 0);
         oneCell[word] = cell;
         List<EncodedPatch> patches = sample.encodedPatches();
-        patches.add(slicerOf(patch)
-                .slice(
-                        patch.isOwned(),
-                        oneCell,
-                        new int[] {patch.stepCount() - 1},
-                        new DerivedPiece()));
+        patches.add(
+                slicerOf(patch).slice(patch.isOwned(), oneCell, new int[] {patch.stepCount() - 1}, new DerivedPiece()));
 
         assertThat(assertRefused(sample.with(patches))).contains("twice");
     }
@@ -330,8 +325,7 @@ class PieceVerifierTest {
             List<EncodedPatch> encoded = new ArrayList<>();
             for (Patch patch : patches()) {
                 int[] steps = IntStream.range(0, patch.stepCount()).toArray();
-                encoded.add(slicerOf(patch)
-                        .slice(patch.isOwned(), cellsOf(patch), steps, new DerivedPiece()));
+                encoded.add(slicerOf(patch).slice(patch.isOwned(), cellsOf(patch), steps, new DerivedPiece()));
             }
             return encoded;
         }

@@ -51,7 +51,7 @@ class CongestionTest {
     @Test
     void norIfItsOnlyCallIsToAnotherSite() {
         try (GrpcNetwork network = networkThatDelays(_ -> true)) {
-            store(network, NODES.getLast());
+            store(network, network.peersAt(NODES.getLast().site()).getFirst());
             assertThat(NODES).noneMatch(network::isSuspect);
         }
     }

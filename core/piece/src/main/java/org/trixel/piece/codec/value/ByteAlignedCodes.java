@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**

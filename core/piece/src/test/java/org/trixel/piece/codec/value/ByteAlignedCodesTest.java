@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 class ByteAlignedCodesTest {

@@ -20,7 +20,6 @@ import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.LittleEndian;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.simd.VectorModule;
@@ -46,9 +45,7 @@ class DifferencesTest {
             FrameEncoder encoder = new FrameEncoder(CellMask.MAX_CELLS);
             int[] all = IntStream.range(0, cells.count()).toArray();
             return ByteAlignedCodes.toBlock(
-                    steps.stream().map(step -> encoder.encode(step, all, cells)).toList(),
-                    cells,
-                    triesDifferences);
+                    steps.stream().map(step -> encoder.encode(step, all, cells)).toList(), cells, triesDifferences);
         }
     }
 
