@@ -1,6 +1,7 @@
 """Many Python clients, or many requests, at three sites of 333 scripted nodes. All list the nodes in one order."""
 
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +10,9 @@ import pytest
 
 import trixel as tx
 from trixel.rpc.failover import Federation, IdleTimeout
+from trixel.rpc.fetch import Download
 from trixel.rpc.node import Node
+from trixel.v1.job_pb2 import Confirmation, SubmitRequest
 from trixel.v1.status_pb2 import Pong
 
 SITE = 333
@@ -123,3 +126,23 @@ def test_refused_requests_are_retried_at_their_site_and_within_a_budget(nodes, r
         assert set(threads.map(ask, range(requests))) == {1}
     assert requests < len(tries) <= requests + min(4 * requests, 300)
     assert max(tries) < SITE and len(set(tries)) < 8
+
+
+@pytest.mark.parametrize("method", ["Submit", "Fetch"])
+def test_a_refused_job_says_how_long_it_has_been_trying(nodes, monkeypatch, method):
+    ages = []
+
+    def refuse(node, _method, request, *_):
+        ages.append(getattr(request, "submission", request).age_millis)
+        if len(ages) > 1:
+            raise tx.Refused("BAD_ARGUMENT", "Seen twice.")
+        time.sleep(0.2)
+        raise node._error(Refusal())
+
+    monkeypatch.setattr(Node, "stream", refuse)
+    with pytest.raises(tx.Refused, match="Seen twice"):
+        if method == "Submit":
+            client().call("Submit", lambda _: SubmitRequest(id="job"), Confirmation)
+        else:
+            Download(client(), SubmitRequest(id="job")).run()
+    assert ages[1] - ages[0] >= 200

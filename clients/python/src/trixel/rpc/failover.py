@@ -16,6 +16,7 @@ from trixel.rpc.node import Node, Reply
 from trixel.rpc.search import HEDGE_SECONDS, SAMPLE, hedged_pings, in_order, prompt_answers
 from trixel.rpc.trust import Trust
 from trixel.rpc.vetting import Witnesses
+from trixel.v1.job_pb2 import SubmitRequest
 
 T = TypeVar("T")
 
@@ -82,8 +83,15 @@ class Federation:
 
     def call(self, method: str, request: Callable[[int], Message], reply: type[Reply]) -> Reply:
         """`request` is made anew for each try, from the milliseconds that the node may wait."""
-        timeout = IdleTimeout(self.timeout_seconds)
-        return self.attempt(lambda node: node.call(method, request(timeout.millis_for_try(node)), reply), timeout)
+        timeout, began = IdleTimeout(self.timeout_seconds), time.monotonic()
+
+        def ask(node: Node) -> Reply:
+            message = request(timeout.millis_for_try(node))
+            if isinstance(message, SubmitRequest):
+                message.age_millis = int(1000 * (time.monotonic() - began))
+            return node.call(method, message, reply)
+
+        return self.attempt(ask, timeout)
 
     def attempt(self, work: Callable[[Node], T], timeout: IdleTimeout, final: Container[str] = ()) -> T:
         """Repeats the work at one node after another, for as long as its failures may be that node's own.

@@ -95,6 +95,7 @@ class Download:
         )
         if self._unconfirmed:
             request.submission.timeout_millis = request.catalog_timeout_millis
+            request.submission.age_millis = int(1000 * (time.monotonic() - self._began))
         return request
 
     def _request_for_rest(self, node: Node, **fields: Any) -> FetchRequest:

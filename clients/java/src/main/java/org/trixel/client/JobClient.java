@@ -1,5 +1,6 @@
 package org.trixel.client;
 
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Optional;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.SnapshotName;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
@@ -28,21 +30,20 @@ final class JobClient {
     }
 
     Explanation explain(JobText job, Optional<SnapshotName> snapshot) {
-        SubmitRequest.Builder request = submission(job, snapshot);
-        return nodes.call(
-                ClientsGrpc.getExplainMethod(),
-                millis -> request.setTimeoutMillis(millis).build(),
-                timeout);
+        return send(ClientsGrpc.getExplainMethod(), submission(job, snapshot));
     }
 
     Confirmation submit(JobText job, Optional<SnapshotName> snapshot) {
-        return confirm(submission(job, snapshot).setDetached(true));
+        return send(ClientsGrpc.getSubmitMethod(), submission(job, snapshot).setDetached(true));
     }
 
-    private Confirmation confirm(SubmitRequest.Builder request) {
+    private <R> R send(MethodDescriptor<SubmitRequest, R> method, SubmitRequest.Builder request) {
+        Stopwatch age = new Stopwatch();
         return nodes.call(
-                ClientsGrpc.getSubmitMethod(),
-                millis -> request.setTimeoutMillis(millis).build(),
+                method,
+                millis -> request.setTimeoutMillis(millis)
+                        .setAgeMillis(age.elapsed().toMillis())
+                        .build(),
                 timeout);
     }
 
@@ -64,7 +65,7 @@ final class JobClient {
     }
 
     SaveReport save(JobText job, Optional<SnapshotName> snapshot, String dataset, ProgressListener progress) {
-        Confirmation confirmed = confirm(submission(job, snapshot));
+        Confirmation confirmed = send(ClientsGrpc.getSubmitMethod(), submission(job, snapshot));
         nodes.noteVersion(confirmed.getSnapshot());
         return nodes.writeAsOfSeen(
                 timeout,

@@ -172,8 +172,9 @@ final class ResultDownload {
                 .setIsResumed(isResumed)
                 .setOmitLayout(part == FetchRequest.Part.LAST);
         only.ifPresent(request::setOnly);
-        unconfirmed.ifPresent(
-                submission -> request.setSubmission(submission.toBuilder().setTimeoutMillis(millis)));
+        unconfirmed.ifPresent(submission -> request.setSubmission(submission.toBuilder()
+                .setTimeoutMillis(millis)
+                .setAgeMillis(age.elapsed().toMillis())));
         return request.build();
     }
 

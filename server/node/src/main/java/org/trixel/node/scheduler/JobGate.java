@@ -2,11 +2,8 @@ package org.trixel.node.scheduler;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
@@ -41,13 +38,12 @@ public final class JobGate {
     private static final int MIN_BEHIND_OWN = 32;
 
     /**
-     * A job is aged this long after its first refusal. Its client's timeout runs while it is outside the line, and each
-     * free place goes to a newer job while it pauses as it was told.
+     * A job is aged this long after its client's first try. Its timeout runs while it is outside the line, and each free
+     * place goes to a newer job while it pauses as it was told. Only the client knows of its tries at other nodes.
      */
     private static final Duration AGED_AFTER = MAX_RETRY_AFTER;
 
     private static final int MIN_BEHIND_OTHERS_IF_AGED = 64;
-    private static final int MAX_REFUSALS_REMEMBERED = 4096;
 
     /** A job that has had its pass for this long waits for something else than a core, and lets the next in. */
     private static final Duration MAX_HOLD = Duration.ofSeconds(5);
@@ -56,9 +52,6 @@ public final class JobGate {
 
     private final FairSemaphore line = new FairSemaphore(RESTING_LIMIT);
     private final Set<Pass> held = new LinkedHashSet<>();
-
-    /** By a hash of the user and the job's id, which is not yet checked for its length. A clash only lets a job wait. */
-    private final SequencedMap<Integer, Duration> firstRefusedAt = new LinkedHashMap<>();
 
     private final int maxLimit;
     private final LocalHealth health;
@@ -86,11 +79,11 @@ public final class JobGate {
     }
 
     /**
-     * @param jobId the same in each try
+     * @param age the time since the client's first try
      * @throws TrixelException {@code OVERLOADED}, at once or not at all
      */
-    public Pass enter(String user, String jobId) {
-        FairSemaphore.Ticket ticket = join(user, Objects.hash(user, jobId));
+    public Pass enter(String user, Duration age) {
+        FairSemaphore.Ticket ticket = join(user, age);
         try {
             while (!ticket.await(POLL)) {
                 takeBackOldPasses();
@@ -102,15 +95,14 @@ public final class JobGate {
         return issue(ticket);
     }
 
-    private synchronized FairSemaphore.Ticket join(String user, int jobHash) {
+    private synchronized FairSemaphore.Ticket join(String user, Duration age) {
         long own = line.waitingOf(user);
         long others = line.waitingAheadOf(user) - own;
         Duration wait = timeAJob().multipliedBy(own + others).dividedBy((long) limit);
-        int minBehindOthers = isAged(jobHash) ? MIN_BEHIND_OTHERS_IF_AGED : MIN_BEHIND_OTHERS;
+        int minBehindOthers = age.compareTo(AGED_AFTER) >= 0 ? MIN_BEHIND_OTHERS_IF_AGED : MIN_BEHIND_OTHERS;
         if ((wait.compareTo(MAX_WAIT) > 0 && (others >= minBehindOthers || own >= MIN_BEHIND_OWN))
                 || own >= JobQueue.MAX_WAITING_A_USER
                 || line.isFullFor(user, JobQueue.MAX_WAITING, JobQueue.MAX_WAITING_A_USER)) {
-            noteRefusal(jobHash);
             long seconds = Math.max(1, Comparators.min(wait, MAX_RETRY_AFTER).toSeconds());
             throw new TrixelException(
                             ErrorCode.OVERLOADED,
@@ -121,20 +113,7 @@ public final class JobGate {
                             seconds)
                     .retryAfter(Duration.ofSeconds(seconds));
         }
-        firstRefusedAt.remove(jobHash);
         return line.join(user, 1);
-    }
-
-    private boolean isAged(int jobHash) {
-        Duration refusedAt = firstRefusedAt.get(jobHash);
-        return refusedAt != null && clock.get().minus(refusedAt).compareTo(AGED_AFTER) >= 0;
-    }
-
-    private void noteRefusal(int jobHash) {
-        firstRefusedAt.putIfAbsent(jobHash, clock.get());
-        if (firstRefusedAt.size() > MAX_REFUSALS_REMEMBERED) {
-            firstRefusedAt.pollFirstEntry();
-        }
     }
 
     /** When overload sets in, the jobs that have not ended are the first to show it. */

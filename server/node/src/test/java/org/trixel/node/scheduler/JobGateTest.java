@@ -34,16 +34,17 @@ class JobGateTest {
 
     /** Returns whether the job was let in or waits. */
     private boolean offer(String user) {
-        return offer(user, "job" + jobsMade++);
+        jobsMade++;
+        return offer(user, Duration.ZERO);
     }
 
-    private boolean offer(String user, String jobId) {
+    private boolean offer(String user, Duration age) {
         int refusedBefore = refusals.size();
         inHand++;
         threads.start(
                 () -> {
                     try {
-                        running.add(new Running(user, gate.enter(user, jobId)));
+                        running.add(new Running(user, gate.enter(user, age)));
                     } catch (TrixelException e) {
                         refusals.add(e);
                     }
@@ -119,15 +120,26 @@ class JobGateTest {
     void aRefusedJobThatKeepsComingBackGetsThePlaceThatNewOnesWouldTake() {
         fillWithNewJobs();
         now = Duration.ofSeconds(4);
+        Duration firstTry = now;
         for (int round = 0; round < 3; round++) {
-            assertThat(offer("ann", "patient")).isFalse();
+            assertThat(offer("ann", now.minus(firstTry))).isFalse();
             finishAllAfter(round == 0 ? Duration.ZERO : Duration.ofSeconds(4));
             fillWithNewJobs();
         }
         now = now.plusSeconds(2);
 
-        assertThat(offer("ann", "new")).isFalse();
-        assertThat(offer("ann", "patient")).isTrue();
+        assertThat(offer("ann")).isFalse();
+        assertThat(offer("ann", now.minus(firstTry))).isTrue();
+    }
+
+    @Test
+    void aJobThatHasAgedAtOtherNodesIsLetInAtItsFirstTryHereAndAgainIfThatTryFails() {
+        fillWithNewJobs();
+        now = Duration.ofSeconds(4);
+
+        assertThat(offer("ann")).isFalse();
+        assertThat(offer("ann", Duration.ofSeconds(50))).isTrue();
+        assertThat(offer("ann", Duration.ofSeconds(55))).isTrue();
     }
 
     @Test
@@ -135,8 +147,9 @@ class JobGateTest {
         fillWithNewJobs();
         finishAllAfter(Duration.ofSeconds(4));
         fillWithNewJobs();
-        Runnable script = () -> IntStream.range(0, 40).forEach(job -> offer("script", "again" + job));
-        Runnable crowd = () -> IntStream.range(0, 100).forEach(user -> offer("crowd" + user, "again"));
+        Duration firstTry = now;
+        Runnable script = () -> IntStream.range(0, 40).forEach(_ -> offer("script", now.minus(firstTry)));
+        Runnable crowd = () -> IntStream.range(0, 100).forEach(user -> offer("crowd" + user, now.minus(firstTry)));
         script.run();
         crowd.run();
         for (int round = 0; round < 3; round++) {
@@ -168,7 +181,7 @@ class JobGateTest {
         for (int job = 0; job < 8; job++) {
             offer("ann");
         }
-        Threads.cancel(threads.start(() -> gate.enter("bob", "job"), () -> gate.waiting() == 1));
+        Threads.cancel(threads.start(() -> gate.enter("bob", Duration.ZERO), () -> gate.waiting() == 1));
         assertThat(gate.waiting()).isZero();
     }
 }

@@ -88,7 +88,7 @@ public final class JobCoordinator {
     /** Confirms a job and returns its snapshot. A detached job is then computed ahead, in the background. */
     Confirmation submit(SubmitRequest request, JobCaller caller) {
         JobPlan plan;
-        try (var _ = gate.enter(request.getUser(), request.getId())) {
+        try (var _ = passFor(request)) {
             plan = new Witnesses(network, catalog)
                     .confirm(
                             Duration.ofMillis(request.getTimeoutMillis()),
@@ -106,9 +106,13 @@ public final class JobCoordinator {
     }
 
     Explanation explain(SubmitRequest request, JobCaller caller) {
-        try (var _ = gate.enter(request.getUser(), request.getId())) {
+        try (var _ = passFor(request)) {
             return admission.explain(request, caller);
         }
+    }
+
+    private JobGate.Pass passFor(SubmitRequest request) {
+        return gate.enter(request.getUser(), Duration.ofMillis(request.getAgeMillis()));
     }
 
     private void computeAhead(JobPlan plan, JobStates.Work work) {
@@ -180,7 +184,7 @@ public final class JobCoordinator {
                 return;
             }
             SubmitRequest submission = request.getSubmission();
-            try (JobGate.Pass pass = gate.enter(submission.getUser(), submission.getId())) {
+            try (JobGate.Pass pass = passFor(submission)) {
                 Consumer<ResultFrame> watched = frame -> {
                     // From then on it goes at its client's pace, or waits for what no other job keeps from it.
                     if (frame.hasBlock() || frame.getProgress().hasObstacle()) {
