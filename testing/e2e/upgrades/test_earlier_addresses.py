@@ -1,4 +1,4 @@
-"""Signed addresses before `upgrade finalize`, while a node may still go back."""
+"""Signed addresses of the form that a federation gives until it has format 8."""
 
 import re
 

@@ -19,7 +19,7 @@ from harness.mirror import Mirror
 from upgrades import changed_rules
 from upgrades.record_release import JOBS, RELEASES, answer_in
 
-NAMES = sorted(archive.name.split(".")[0] for archive in RELEASES.iterdir())
+NAMES = sorted(archive.name.split(".")[0] for archive in RELEASES.glob("*.tar.xz"))
 
 
 @pytest.fixture(autouse=True)
@@ -80,8 +80,11 @@ def finalize_and_see_that_versions_keep_their_rules(mirror):
     daily = job | {"group": {"degrees": 90, "time": "day"}}
     staged = {"with": {"daily": daily}, "from": "daily", "group": {"time": "day"}}
     staged["compute"] = {"cells": "sum(daily.cells)"}
-    for newer in staged, job | {"group": {"regions": json.loads(changed_rules.ARCTIC)}}:
-        assert "upgrade finalize" in cluster.call("submit", mirror.write(newer)).failed()
+    changed_rules.check(mirror, [0, 72], staged)
+    inline = job | {"group": {"regions": json.loads(changed_rules.ARCTIC), "time": "day"}}
+    changed_rules.check(mirror, changed_rules.EARLIER_COUNTS, inline)
+    for command in f"run {mirror.write(daily)} --save daily", "user add reader", "dataset drop ice --yes":
+        assert "upgrade finalize" in cluster.call(*command.split()).failed()
 
     cluster.json("upgrade", "finalize")
 
@@ -114,12 +117,14 @@ def test_a_stored_cluster_gives_the_same_bits_and_goes_on(tmp_path, release):
         mirror = Mirror(cluster, tmp_path)
         mirror.load("ice", changed_rules.write_inputs(tmp_path))
         before = mirror.run(changed_rules.JOB)["snapshot"]
-        if cluster.json("upgrade", "status")["format"] == 6:
+        format_before = cluster.json("upgrade", "status")["format"]
+        if format_before == 6:
             finalize_and_see_that_versions_keep_their_rules(mirror)
         cluster.json("upgrade", "finalize")
         changed_rules.check(mirror, [1] * 72, changed_rules.ZONAL_JOB)
-        earlier = changed_rules.check(mirror, ([2] * 18 + [1] + [2] * 17) * 2, changed_rules.ZONAL_JOB, snapshot=before)
-        assert "twice" in " ".join(earlier["warnings"])
+        counts = ([2] * 18 + [1] + [2] * 17) * 2 if format_before < 8 else [1] * 72
+        earlier = changed_rules.check(mirror, counts, changed_rules.ZONAL_JOB, snapshot=before)
+        assert ("twice" in " ".join(earlier["warnings"])) == (format_before < 8)
         cluster.json("dataset", "drop", "air", yes=True)
         cluster.json("dataset", "create", "air", like=old / "air-0.nc")
         assert cluster.json("ingest", "air", old / "air-2.nc")["replaced"] == 0

@@ -1,4 +1,7 @@
-"""Of four equal sites that the earlier release founded, none holds every tile until the upgrade is finalized."""
+"""Of four equal sites that were founded in format 7, none holds every tile until the upgrade is finalized.
+
+The stored folder is what release 7c17572e left of `cluster up --sites 4 --nodes-per-site 1` and `cluster down`.
+"""
 
 import numpy as np
 
@@ -8,7 +11,7 @@ from harness.files import write_swath
 from harness.known import load, total_of, write_globe
 from harness.mirror import Mirror
 from harness.one_site import check_without_cells_crossing, load_jobs_that_need_one_site, slots_once_settled
-from upgrades.test_rolling_upgrade import earlier  # noqa: F401
+from upgrades.test_earlier_releases import own_marks, unpack  # noqa: F401
 
 
 def joined(driver, partner, reduce="mean", end="2016-01-02"):
@@ -57,12 +60,9 @@ def check_that_the_estimate_counts_each_buckets_list_of_steps(mirror, folder):
     assert foreseen < 3 * sum(counted.values()), (foreseen, counted)
 
 
-def test_jobs_fare_as_before_until_finalize_and_all_work_after_it(tmp_path, earlier):  # noqa: F811
-    shape = ["--sites", 4, "--nodes-per-site", 1, "--heap", "512m", "--processors", 2]
-    started = earlier("cluster", "up", "--dir", tmp_path / "cluster", *shape)
-    earlier("cluster", "down", "--dir", tmp_path / "cluster")
-    assert started.returncode == 0, started.stderr
-    with Cluster(tmp_path / "cluster", sites=4, nodes_per_site=1, processors=2) as cluster:
+def test_jobs_fare_as_before_until_finalize_and_all_work_after_it(tmp_path):
+    old = unpack("four-sites/7c17572e", tmp_path / "old")
+    with Cluster(old / "cluster", sites=4, nodes_per_site=1, processors=2) as cluster:
         mirror = Mirror(cluster, tmp_path)
         running, unreduced, _, by_bounds = jobs = load_jobs_that_need_one_site(mirror, tmp_path)
         hours = np.r_[np.arange(24 * 60) / 60, 240, 246, 252, 258]
@@ -71,12 +71,10 @@ def test_jobs_fare_as_before_until_finalize_and_all_work_after_it(tmp_path, earl
 
         check_coarse_trixel_joins(mirror, tmp_path)
         check_that_the_estimate_counts_each_buckets_list_of_steps(mirror, tmp_path)
-        # Format 6 has no analyses.
-        if cluster.json("upgrade", "status")["format"] > 6:
-            for job in running, unreduced:
-                assert "no one site" in refusal_of(mirror, job, tmp_path)
-            mirror.check(unreduced | {"with": {"s": total_of("rain") | {"group": {"degrees": 30}}}})
-            mirror.check(by_bounds)
+        for job in running, unreduced:
+            assert "no one site" in refusal_of(mirror, job, tmp_path)
+        mirror.check(unreduced | {"with": {"s": total_of("rain") | {"group": {"degrees": 30}}}})
+        mirror.check(by_bounds)
 
         cluster.json("upgrade", "finalize")
         slots_once_settled(cluster)

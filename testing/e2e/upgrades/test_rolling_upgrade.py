@@ -1,7 +1,6 @@
 """A rolling upgrade under load, from the last release or from the checkout that TRIXEL_EARLIER_RELEASE names."""
 
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -13,19 +12,12 @@ from harness.mirror import Mirror
 from harness.weather import MAIN_JOB, Weather
 from upgrades import changed_rules
 
-LAST_RELEASE = "7c17572e"
 
-
-@pytest.fixture
-def earlier(tmp_path):
-    """Runs a command of the earlier release."""
-    checkout = Path(os.environ.get("TRIXEL_EARLIER_RELEASE") or tmp_path / "earlier")
-    if not checkout.exists():
-        archive = tmp_path / "earlier.tar"
-        if subprocess.run(["git", "archive", "-o", archive, LAST_RELEASE], cwd=REPOSITORY).returncode:
-            pytest.skip(f"the history lacks {LAST_RELEASE}")
-        shutil.unpack_archive(archive, checkout)
-        subprocess.run([checkout / "trixel", "--version"], check=True)
+@pytest.fixture(scope="session")
+def earlier():
+    """Runs a command of the last release."""
+    built = subprocess.check_output([REPOSITORY / "scripts/last-release.sh"], text=True).strip()
+    checkout = Path(built or pytest.skip("the repository's history lacks the last release"))
 
     def call(*arguments, env=None):
         command = [checkout / "trixel", *map(str, arguments)]
@@ -66,14 +58,9 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
             mirror.ingest(name, file)
         first = mirror.check(MAIN_JOB)
         saving = ["run", mirror.write(changed_rules.STEPS_JOB), "--save", "steps"]
-        assert earlier(*saving, env=cluster.env()).returncode == earlier("--version").returncode
+        assert earlier(*saving, env=cluster.env()).returncode == 0
         submitted = cluster.json("submit", first["job_file"])
         *others, last = cluster.names()
-        is_format_6 = earlier("--version").returncode != 0
-        counts = changed_rules.EARLIER_COUNTS if is_format_6 else changed_rules.PRESENT_COUNTS
-        if is_format_6:
-            assert "earlier release" in cluster.call("upgrade", "finalize").failed()
-        assert "earlier release" in cluster.call("recover", folder=cluster.folder).failed()
 
         with under_load(mirror, weather) as await_more_work:
 
@@ -82,18 +69,11 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
                     cluster.kill(name)
                     start(name)
                     cluster.await_full_replication()
-                    changed_rules.check(mirror, counts, snapshot=first["snapshot"], node=name)
+                    changed_rules.check(mirror, changed_rules.PRESENT_COUNTS, snapshot=first["snapshot"], node=name)
                     await_more_work()
 
             roll(others, cluster.start)
             assert last in cluster.call("upgrade", "finalize").failed()
-            analysis = ["run", mirror.write(MAIN_JOB | {"group": {"time": "season"}}), "-o", tmp_path / "none.nc"]
-            if is_format_6:
-                assert "finalize" in cluster.call(*analysis, node=others[0]).failed()
-                assert "season" in cluster.call(*analysis, node=last).failed()
-                assert (
-                    last in cluster.call("recover", "--folder", cluster.folder, restored=True, node=others[0]).failed()
-                )
             mirror.load("meanwhile", weather.cloud(day=1), site=cluster.sites()[0])
             early_name = mirror.check(MAIN_JOB, snapshot=first["snapshot"], node=others[0])["snapshot_id"]
             cluster.wipe(last)

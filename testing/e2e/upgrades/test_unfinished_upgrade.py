@@ -1,10 +1,9 @@
 """Before `upgrade finalize`, each command does what it says, or is refused and changes nothing.
 
-A new command or option gets a row in COMMANDS, and a new format a folder in `releases`.
+A new command or option gets a row in COMMANDS.
 """
 
 import json
-import os
 
 import numpy as np
 import pytest
@@ -17,7 +16,7 @@ from harness.samples import grid, save
 from upgrades.test_earlier_releases import own_marks, unpack  # noqa: F401
 from upgrades.test_rolling_upgrade import earlier, start_earlier  # noqa: F401
 
-FORMATS = {"517434b7": 6, "7c17572e": 7}
+LAST_RELEASE, LAST_FORMAT = "a0abe263", 8
 NEVER = 1000
 
 # The first format in which each works. They run in this order.
@@ -26,7 +25,7 @@ COMMANDS = [
     (6, "ingest orbits day0 --incremental --keep-last"),
     (NEVER, "ingest orbits day9/orbit.nc"),
     (6, "ingest orbits day9/orbit.nc --replace"),
-    (7, "dataset create totals --like totals.nc --totals v=running --restart 1d"),
+    (6, "dataset create totals --like totals.nc --totals v=running --restart 1d"),
     (6, "dataset show orbits --snapshot {version}"),
     (6, "dataset list --snapshot {version}"),
     (6, "run rain.json -o answer.nc --snapshot {version}"),
@@ -58,17 +57,13 @@ def write_inputs(folder):
 
 
 @pytest.mark.parametrize("first_node", ["upgraded", "earlier"])
-@pytest.mark.parametrize("release", FORMATS)
-def test_each_command_works_or_changes_nothing(tmp_path, release, first_node, request):
-    named = os.environ.get("TRIXEL_EARLIER_RELEASE") and request.getfixturevalue("earlier")
-    if first_node == "earlier" and not (named and newest_format_of(named) == FORMATS[release]):
-        pytest.skip("TRIXEL_EARLIER_RELEASE does not name that release")
-    write_inputs(old := unpack(release, tmp_path / "old"))
+def test_each_command_works_or_changes_nothing(tmp_path, first_node, request):
+    write_inputs(old := unpack(LAST_RELEASE, tmp_path / "old"))
     with Cluster(old / "cluster", sites=1, nodes_per_site=4, heap="384m") as cluster:
         first, *_, last = cluster.names()
         if first_node == "earlier":
             cluster.stop(first)
-            start_earlier(named, cluster, first)
+            start_earlier(request.getfixturevalue("earlier"), cluster, first)
         job = cluster.json("submit", old / "rain.json", node=last)["job"]
 
         def state():
@@ -76,10 +71,10 @@ def test_each_command_works_or_changes_nothing(tmp_path, release, first_node, re
             return cluster.status(node=last)["version"], names
 
         for since, command in COMMANDS:
-            before = state() if since > FORMATS[release] or "{version}" in command else (None,)
+            before = state() if since > LAST_FORMAT or "{version}" in command else (None,)
             words = command.format(version=before[0], job=job).split()
             outcome = cluster.call(*words, cwd=old, env={"XDG_STATE_HOME": str(tmp_path)})
-            if since <= FORMATS[release]:
+            if since <= LAST_FORMAT:
                 outcome.succeeded()
             else:
                 assert ("--replace" if since == NEVER else "upgrade finalize") in outcome.failed(), command
@@ -110,8 +105,3 @@ def test_a_backup_outlives_the_removal_of_its_holders(tmp_path):
         cluster.json("upgrade", "finalize")
         cluster.json("run", job, "-o", tmp_path / "after.csv")
         assert only_number(tmp_path / "after.csv") == only_number(tmp_path / "before.csv")
-
-
-def newest_format_of(release):
-    """The first release had no `--version`."""
-    return json.loads(release("--version", "--json").stdout or "{}").get("newest_format", 6)
