@@ -1,10 +1,11 @@
 import contextlib
 import os
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness.cluster import REPOSITORY, Cluster
+from harness.cluster import Cluster
 from harness.mirror import Mirror
 from harness.one_jvm import LastingJvms
 
@@ -72,7 +73,4 @@ def one_jvm(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def real_files():
-    folder = REPOSITORY.parent / "shared" / "data" / "real"
-    if not folder.is_dir():
-        pytest.skip("the real files in ../shared/data/real are absent")
-    return folder
+    return Path(os.environ.get("TRIXEL_REAL_FILES") or pytest.skip("TRIXEL_REAL_FILES is not set"), "real")

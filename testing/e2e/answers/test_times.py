@@ -337,7 +337,7 @@ REAL = {
 @pytest.mark.parametrize("name", REAL)
 def test_real_products_have_their_producers_times(mirror, real_files, name):
     pattern, times, options = REAL[name]
-    path = next(real_files.parent.glob(pattern), None) or pytest.skip(f"../shared/data/{pattern} is absent")
+    path = next(real_files.parent.glob(pattern), None) or pytest.skip(f"TRIXEL_REAL_FILES lacks {pattern}")
     check_times(mirror, name, path, *times, **options)
     compute = {variable: f"sum({name}.{variable})" for variable in mirror.reference.dataset(name).schema.variables}
     job = {"from": name, "time": ["2007-01-01", "2021-01-01"], "group": {"degrees": 10, "time": "year"}}

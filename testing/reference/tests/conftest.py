@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 
 import numpy as np
@@ -10,8 +11,5 @@ def random():
 
 
 @pytest.fixture
-def shared_data():
-    folder = Path(__file__).resolve().parents[4] / "shared" / "data"
-    if not folder.is_dir():
-        pytest.skip("the sample data in ../shared/data is absent")
-    return folder
+def real_files():
+    return Path(os.environ.get("TRIXEL_REAL_FILES") or pytest.skip("TRIXEL_REAL_FILES is not set"))

@@ -31,8 +31,8 @@ def test_trixel_ids_are_sphgeoms(random, level):
     assert trixel_ids(points, level).tolist() == expected
 
 
-def test_trixel_ids_match_the_test_vectors(shared_data):
-    for lat, lon, level, expected in np.loadtxt(shared_data / "htm-vectors.csv", delimiter=",", skiprows=1):
+def test_trixel_ids_match_the_test_vectors(real_files):
+    for lat, lon, level, expected in np.loadtxt(real_files / "htm-vectors.csv", delimiter=",", skiprows=1):
         point = Positions([np.floor(lat * 1e6)], [np.floor(lon * 1e6)])
         # The vectors are finer than microdegrees, so the descent is given them unrounded.
         point.vectors = np.array([list(sphgeom.UnitVector3d(sphgeom.LonLat.fromDegrees(lon, lat)))])

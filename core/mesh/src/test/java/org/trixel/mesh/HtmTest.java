@@ -17,12 +17,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HtmTest {
-    private static final Path SPHGEOM_VECTORS = Path.of("../../../shared/data/htm-vectors.csv");
+    private static final Path SPHGEOM_VECTORS =
+            Path.of(System.getenv().getOrDefault("TRIXEL_REAL_FILES", "absent"), "htm-vectors.csv");
 
     /** A line has degrees to ten places, which moves by up to 1e-8 rad when rounded: across an edge, if it is fine. */
     @Test
     void agreesWithSphgeom() throws IOException {
-        assumeTrue(Files.exists(SPHGEOM_VECTORS), "Skipped: the ids computed by sphgeom are not on this machine");
+        assumeTrue(Files.exists(SPHGEOM_VECTORS), "TRIXEL_REAL_FILES lacks the ids that sphgeom computed");
         List<String> lines = Files.readAllLines(SPHGEOM_VECTORS);
         int movedAcross = 0;
         for (String line : lines.subList(1, lines.size())) {

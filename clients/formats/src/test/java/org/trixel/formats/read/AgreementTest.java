@@ -26,7 +26,7 @@ class AgreementTest {
     @ParameterizedTest
     @MethodSource("org.trixel.formats.read.Fixtures#real")
     void realFilesAreReadAsPythonReadsThem(Fixtures.Case expected) {
-        assumeTrue(Files.exists(Fixtures.REAL.resolve(expected.file())), "The real data files are not installed");
+        assumeTrue(Files.exists(Fixtures.REAL.resolve(expected.file())), "TRIXEL_REAL_FILES lacks the file");
         check(Fixtures.REAL, expected, 100);
     }
 

@@ -20,7 +20,7 @@ import org.trixel.model.dataset.Variable;
 /** The test files, and what Python read in them. {@code src/test/fixtures/generate.py} makes both. */
 final class Fixtures {
     static final Path FILES = Path.of("src/test/fixtures/files");
-    static final Path REAL = Path.of("../../../shared/data/real");
+    static final Path REAL = Path.of(System.getenv().getOrDefault("TRIXEL_REAL_FILES", "absent"), "real");
 
     /** Much of {@code missing.nc} is outside its valid range on purpose. */
     static final Map<String, String> OPTIONS = Map.of("valid-range", "applied");

@@ -131,7 +131,7 @@ class RefusalTest {
     @Test
     void aRealFileWithoutPositionsIsRefused() {
         String name = "SAFNWC_MSG3_CT___201304290415_BEL_________.h5";
-        assumeTrue(Files.exists(Fixtures.REAL.resolve(name)), "The real data files are not installed");
+        assumeTrue(Files.exists(Fixtures.REAL.resolve(name)), "TRIXEL_REAL_FILES lacks the file");
         assertRefused(Fixtures.REAL.resolve(name), Map.of()).hasMessageContaining("has no latitude");
     }
 

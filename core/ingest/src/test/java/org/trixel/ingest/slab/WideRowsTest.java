@@ -41,7 +41,6 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PointPatch;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.PieceCutter;
 import org.trixel.piece.cut.ScratchSpace;
@@ -264,7 +263,6 @@ class WideRowsTest {
         public long maxFileBytes() {
             return maxFileBytes;
         }
-
 
         @Override
         public ScratchSpace scratch() {

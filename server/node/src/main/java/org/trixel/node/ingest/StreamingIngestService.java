@@ -28,7 +28,6 @@ import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.DuplexStream;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.piece.cut.ScratchSpace;

@@ -26,7 +26,6 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.piece.PieceWriter;
-import org.trixel.piece.codec.PieceFormat;
 
 class WriteOnceStoreTest {
     private static final BatchId BATCH = new BatchId(new UUID(1, 2), 0);
