@@ -1,5 +1,6 @@
 package org.trixel.client;
 
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.Optional;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.SnapshotName;
-import org.trixel.protocol.rpc.EarlierRelease;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
@@ -15,7 +16,6 @@ import org.trixel.protocol.v1.JobList;
 import org.trixel.protocol.v1.JobRequest;
 import org.trixel.protocol.v1.ListJobsRequest;
 import org.trixel.protocol.v1.SubmitRequest;
-import org.trixel.protocol.v1.SubmitRequestOrBuilder;
 
 /** Explains, submits and runs jobs, and downloads their results. {@link TrixelClient} documents the calls. */
 final class JobClient {
@@ -30,36 +30,21 @@ final class JobClient {
     }
 
     Explanation explain(JobText job, Optional<SnapshotName> snapshot) {
-        SubmitRequest.Builder request = submission(job, snapshot);
-        return nodes.call(
-                ClientsGrpc.getExplainMethod(),
-                millis -> request.setTimeoutMillis(millis).build(),
-                reply -> checkSnapshot(request, reply.getSnapshotId()),
-                timeout);
+        return send(ClientsGrpc.getExplainMethod(), submission(job, snapshot));
     }
 
     Confirmation submit(JobText job, Optional<SnapshotName> snapshot) {
-        return confirm(submission(job, snapshot).setDetached(true));
+        return send(ClientsGrpc.getSubmitMethod(), submission(job, snapshot).setDetached(true));
     }
 
-    private Confirmation confirm(SubmitRequest.Builder request) {
+    private <R> R send(MethodDescriptor<SubmitRequest, R> method, SubmitRequest.Builder request) {
+        Stopwatch age = new Stopwatch();
         return nodes.call(
-                ClientsGrpc.getSubmitMethod(),
-                millis -> request.setTimeoutMillis(millis).build(),
-                reply -> checkSnapshot(request, reply.getSnapshotId()),
+                method,
+                millis -> request.setTimeoutMillis(millis)
+                        .setAgeMillis(age.elapsed().toMillis())
+                        .build(),
                 timeout);
-    }
-
-    /** A node that has yet to be upgraded would read the version whatever its history. */
-    static void checkSnapshot(SubmitRequestOrBuilder request, String answeredId) {
-        if (request.getSnapshotId().isEmpty()) {
-            return;
-        }
-        SnapshotName asked = SnapshotName.parse(request.getSnapshotId());
-        if (asked.isFull() && answeredId.isEmpty()) {
-            throw EarlierRelease.cannot("check a snapshot's full name");
-        }
-        asked.checkIs(answeredId);
     }
 
     JobReport result(JobId job, ResultSink sink, ProgressListener progress) {
@@ -80,7 +65,7 @@ final class JobClient {
     }
 
     SaveReport save(JobText job, Optional<SnapshotName> snapshot, String dataset, ProgressListener progress) {
-        Confirmation confirmed = confirm(submission(job, snapshot));
+        Confirmation confirmed = send(ClientsGrpc.getSubmitMethod(), submission(job, snapshot));
         nodes.noteVersion(confirmed.getSnapshot());
         return nodes.writeAsOfSeen(
                 timeout,

@@ -118,9 +118,7 @@ class PieceFuzzTest {
                     bytes, 3 * Integer.BYTES, LittleEndian.checksum(bytes, PieceHeader.PREFIX_BYTES, length));
         }
         PieceBytes piece = PieceBytes.of(bytes);
-        if (PieceHeader.formatOf(piece) == PieceFormat.V4
-                && length >= 0
-                && length <= bytes.length - PieceHeader.PREFIX_BYTES) {
+        if (length >= 0 && length <= bytes.length - PieceHeader.PREFIX_BYTES && LittleEndian.intAt(bytes, Integer.BYTES) == PieceFormat.V4.number()) {
             repairPages(bytes, PieceHeader.PREFIX_BYTES + length);
         }
         for (PatchEntry patch : PieceHeader.read(piece, bytes.length).patches()) {

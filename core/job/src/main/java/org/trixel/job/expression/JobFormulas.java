@@ -14,8 +14,6 @@ import java.util.stream.Stream;
  * All the formulas of a job. The selections, the running values, the {@code where} filter, the keys of groups by value
  * and the aggregates' arguments are evaluated for each visit, and the entries for each group, from its aggregates.
  *
- * @param usesAnalyses whether their text has anything that came with the catalog's format 7
- *
  * @param pairsByMeaning whether its levels pair otherwise by their labels' meaning than by their numbers
  */
 public record JobFormulas(
@@ -26,11 +24,9 @@ public record JobFormulas(
         Optional<Expression> where,
         List<Expression> groupKeys,
         List<Aggregate> aggregates,
-        List<ComputeEntry> entries,
-        boolean usesAnalyses) {
+        List<ComputeEntry> entries) {
     public JobFormulas with(Optional<Expression> filter) {
-        return new JobFormulas(
-                loops, selections, pairsByMeaning, running, filter, groupKeys, aggregates, entries, usesAnalyses);
+        return new JobFormulas(loops, selections, pairsByMeaning, running, filter, groupKeys, aggregates, entries);
     }
 
     /** The layers that may be read from one join, or from {@link Expression.Value#DRIVER}, ascending. */

@@ -16,7 +16,6 @@ import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DataServices;
@@ -125,10 +124,6 @@ public final class AdminServices {
         };
         Dataset checked = InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get));
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        // An older node keeps the rest of a reading without looking at it, but would sum these.
-        if (dataset.schema().variables().stream().anyMatch(Variable::holdsRunningTotals)) {
-            catalog.requireFormat(7, "A dataset of running totals", timeout);
-        }
         if (dataset.schema().isNoleap()) {
             catalog.requireFormat(9, "A dataset in the noleap calendar", timeout);
         }

@@ -28,7 +28,6 @@ import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.DuplexStream;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.piece.cut.ScratchSpace;
@@ -275,12 +274,7 @@ final class StreamingIngestService {
     }
 
     private CutterLimits limitsOf(IngestMemoryPlan memoryPlan) {
-        PieceFormat format = PieceFormat.forCatalogFormat(catalog.view().format());
         return new CutterLimits() {
-            @Override
-            public PieceFormat format() {
-                return format;
-            }
 
             @Override
             public long bandBytes() {
