@@ -27,7 +27,6 @@ class StreamedIngestTest {
         assertThat(cellsDeclaredFor(3, ErrorCode.BAD_FILE)).containsExactly(3L);
     }
 
-
     @Test
     void aFurtherTryOpensALoneFileAnew() {
         Dataset track = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());

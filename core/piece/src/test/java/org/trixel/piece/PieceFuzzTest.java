@@ -118,7 +118,9 @@ class PieceFuzzTest {
                     bytes, 3 * Integer.BYTES, LittleEndian.checksum(bytes, PieceHeader.PREFIX_BYTES, length));
         }
         PieceBytes piece = PieceBytes.of(bytes);
-        if (length >= 0 && length <= bytes.length - PieceHeader.PREFIX_BYTES && LittleEndian.intAt(bytes, Integer.BYTES) == PieceFormat.V4.number()) {
+        if (length >= 0
+                && length <= bytes.length - PieceHeader.PREFIX_BYTES
+                && LittleEndian.intAt(bytes, Integer.BYTES) == PieceFormat.V4.number()) {
             repairPages(bytes, PieceHeader.PREFIX_BYTES + length);
         }
         for (PatchEntry patch : PieceHeader.read(piece, bytes.length).patches()) {

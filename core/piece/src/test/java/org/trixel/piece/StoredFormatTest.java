@@ -47,7 +47,8 @@ class StoredFormatTest {
             assertThat(CellHashes.digestOf(PieceBytes.of(piece))).isEqualTo(Long.parseLong(line.substring(0, space)));
             byte[] again = Piece.concatenate(List.of(piece));
             assertThat(CellHashes.digestOf(PieceBytes.of(again))).isEqualTo(CellHashes.digestOf(PieceBytes.of(piece)));
-            assertThat(file.equals("format-3.txt") ? Format3Writer.rewrite(piece) : again).isEqualTo(piece);
+            assertThat(file.equals("format-3.txt") ? Format3Writer.rewrite(piece) : again)
+                    .isEqualTo(piece);
         }
     }
 
