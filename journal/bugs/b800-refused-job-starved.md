@@ -35,3 +35,11 @@ Each node ages a job by itself, so a client that has moved to another node is re
 **What is left.** In the table's last run, jobs were refused for good with only 10 to 29 waiting, mostly 50 to 75 s after they were due. So that node had not aged them.
 Why is not known. The catalog lost its leader once in that run. They may have reached it late, come from the other node, or been let in once already, which clears their age.
 If so, the age should be the client's: a request could say how much of its timeout it has used. That was not built, and no test shows this case.
+
+## The rest: the age is the client's
+
+A request now has `age_millis`, the time since its client's first try, and a node lets it join the longer line from 10 s on. That covers all three suspects: a job that reached the node late,
+one that came from another node, and one that was let in and then failed. The node's table of refusals is gone. The price is that clients of 0.3.0, which send no age, are no longer aged.
+A client could lie about its age, but gains only a place at the end of a line that is still fair to users.
+
+**Tests.** `JobGateTest.aJobThatHasAgedAtOtherNodes...`, `JobAgeTest`, and `test_a_refused_job_says_how_long_it_has_been_trying` for Python. The starved run of the table above was not repeated.
