@@ -28,6 +28,14 @@ The runs are those of [the shared entries](shared-confirmations.md#measurements)
 
 No job failed. The second opinion, the learners' changes and the cheaper leader were timed only together. These are tiny jobs beside busy loops, and not the mix. A killed process refuses calls at once; a frozen one takes 0.6 s more.
 
+## The voters did not stand at first
+
+In those runs the voters gave up their leader early, but then waited for Ratis's timers. Standing needed both no leader and a long silence, and Ratis reports a silence of zero when it knows no leader.
+The test timed only the giving up. `EarlyElections` now reads the timer itself. `StarvedVotersTest.starvedVotersElectAnotherBeforeTheirTimersFire` times the election:
+the quickest of five took 5.3 s before, on a busy machine, and the test now meets its limit of 2.5 s. The table above was not measured again.
+
+Standing early ignores appends that wait for the disk, so it was mended only together with [the flush index](../bugs/b915-leader-counted-a-copy-it-lacked.md).
+
 ## What is left
 
 - A candidate shakes hands with every voter before it can ask for a vote, since followers have no Raft sockets to each other.
