@@ -151,7 +151,7 @@ final class VoterAssignment {
     private void followPlan(RaftVoter leader) throws InterruptedException, IOException {
         List<VoterSeat> seats = leader.seats();
         Federation federation = node.federation();
-        SeatPlan plan = node.replica().view().seatPlan().next(federation);
+        SeatPlan plan = node.replica().view().nextSeats();
         if (new ReconfigurationPlanner(federation, plan, seats, Set.of()).isDone()) {
             moveLeadIfDue(leader);
             return;

@@ -2,6 +2,7 @@ package org.trixel.catalog.placement;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,11 @@ import org.trixel.model.federation.Member;
  * follows from the {@link SeatPlan}. The catalog checks it at every commit, handoff, move and split. Immutable.
  */
 public final class CopyRule {
+    /** Agrees with {@link #implies}. Where neither rule implies the other, it prefers to survive a site. */
+    static final Comparator<CopyRule> BY_PREFERENCE = Comparator.comparing(
+                    (CopyRule rule) -> rule.spansSites && rule.spareVoters >= 0)
+            .thenComparingInt(rule -> rule.spareVoters);
+
     private static final int MAX_NODES_LOST = 2;
 
     private final boolean spansSites;

@@ -40,7 +40,7 @@ public final class RebalancePlanner {
     /**
      * What a round of moves must respect.
      *
-     * @param seats the plan in force
+     * @param seats the plan whose rule a move must meet before it releases a copy
      * @param format the federation's
      * @param isAvailable whether a node is up and has room
      * @param maxArriving how many slots may be on their way to one node, those of pending moves included

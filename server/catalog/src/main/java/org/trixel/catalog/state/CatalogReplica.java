@@ -182,7 +182,7 @@ public final class CatalogReplica implements AutoCloseable {
         if (!outcome.head().getSeatsList().equals(head().getSeatsList())) {
             // After a loss of power, this is how a node knows that its vote is needed.
             store.sync();
-        } else if (view.voters().size() < view.seatPlan().seats()) {
+        } else if (view.isShortOfSeats()) {
             // An acknowledgement then rests on nodes without a seat too, which have the entry in no log.
             store.sync();
         }

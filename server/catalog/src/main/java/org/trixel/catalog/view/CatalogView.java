@@ -98,8 +98,26 @@ public interface CatalogView {
     /** The present members. Like the tile map and the copy rule, they change: ask again for each operation. */
     Federation federation();
 
-    /** The seat plan that is in force, from which the copy rule follows. */
+    /** The seat plan that is in force: the seats and all data have met its rule, and no drain may weaken that. */
     SeatPlan seatPlan();
+
+    /** The seat plan that the members allow, from which the {@link #copyRule} follows. */
+    SeatPlan nextSeats();
+
+    /** Whether the members allow a stronger rule than the one in force. */
+    default boolean isGrowing() {
+        return !seatPlan().copyRule().implies(copyRule());
+    }
+
+    /**
+     * Whether a promised loss could take every voter that has an entry, because a recovery has left too few seats, or
+     * because those of a grown federation have yet to spread.
+     */
+    default boolean isShortOfSeats() {
+        List<Member> voters = voters();
+        return voters.size() < seatPlan().seats()
+                || (isGrowing() && !SeatPlan.of(voters).copyRule().implies(copyRule()));
+    }
 
     /** The nodes that hold the catalog's seats, with whichever disk. */
     List<Member> voters();
@@ -113,6 +131,7 @@ public interface CatalogView {
     /** The tile map as it is now. No job's answer depends on it, but one piece of work should keep to one map. */
     TileMap tileMap();
 
+    /** What every write must meet. It rises with the join that allows it, before any seat or slot has moved. */
     CopyRule copyRule();
 
     SplitSettings splitting();

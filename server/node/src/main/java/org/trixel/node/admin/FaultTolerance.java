@@ -10,7 +10,7 @@ import org.trixel.protocol.v1.NodeStatus;
 /**
  * Works out for {@code status} which further losses the federation survives unaided: those that leave a majority of the
  * catalog's seats, and a complete copy of every slot. A seat counts only if its node is up, votes with it, and keeps up
- * with the log. It never says more than the copy rule, since that is all that the next ingest is sure to get.
+ * with the log. It never says more than the rule in force, since a drain may take back a stronger one.
  */
 final class FaultTolerance {
     private FaultTolerance() {}
@@ -24,7 +24,7 @@ final class FaultTolerance {
                 .map(row -> catalog.federation().member(row.getName()))
                 .toList();
         Optional<CopyRule> kept =
-                catalog.copyRule().limitedTo(voting, catalog.seats().size() / 2 + 1);
+                catalog.seatPlan().copyRule().limitedTo(voting, catalog.seats().size() / 2 + 1);
         for (List<Member> copies : completeCopies) {
             kept = kept.flatMap(rule -> rule.limitedTo(copies, 1));
         }

@@ -40,7 +40,8 @@ import org.trixel.protocol.v1.VectorLoopUse;
 /**
  * Serves {@code trixel status}. {@link #status} asks every node for its {@link #health}, rather than
  * relying on heartbeats, and combines the answers with the catalog's view. The federation is fully replicated if the
- * catalog and its voters work, and every node that is neither drained nor made up for is up and lacks no piece.
+ * catalog and its voters work, and every node that is neither drained nor made up for is up and lacks no piece. It must
+ * also survive what its members allow, which one that has grown does only once its seats and slots have moved.
  */
 final class StatusService {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
@@ -77,7 +78,7 @@ final class StatusService {
         copiesToMake = CacheBuilder.newBuilder()
                 .maximumSize(1)
                 .build(CacheLoader.from(layout -> RebalancePlanner.copiesToMake(
-                        layout.map(), catalog.view().seatPlan(), layout.format())));
+                        layout.map(), catalog.view().nextSeats(), layout.format())));
     }
 
     FederationStatus status() {

@@ -39,7 +39,8 @@ record Acknowledgements(PeerNetwork network, Catalog catalog) {
     void awaitIngest(UUID ingest, Optional<Stopwatch> sinceCounted, Duration timeout) {
         long version = catalog.ingests().outcomeOf(ingest).orElseThrow().getVersion();
         awaitEntries(version, timeout);
-        if (sinceCounted.filter(Acknowledgements::isFresh).isEmpty()
+        // While the federation grows, the commit may have been checked against a weaker rule.
+        if ((sinceCounted.filter(Acknowledgements::isFresh).isEmpty() || catalog.view().isGrowing())
                 && catalog.ingests().stateOf(ingest) instanceof IngestState.Committed(long serial)) {
             awaitCopies(
                     version,

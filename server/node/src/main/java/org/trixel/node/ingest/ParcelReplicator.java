@@ -45,8 +45,8 @@ import org.trixel.protocol.v1.TilePiece;
  * returns once the receipts satisfy the copy rule for every piece. Each site gets the bytes once, through one of its
  * nodes that acts as {@link SiteRelay}.
  *
- * <p>The quorum is sloppy: if a site fails, the others are asked for a third copy, which a handoff node keeps. Pieces
- * that lack copies are sent again, with backoff, for half of the timeout; then it fails with
+ * <p>The quorum is sloppy: if a site fails, the others are asked for a third copy, which a handoff node keeps. So are
+ * all sites while a federation grows, for a tile whose holders cannot yet meet its stronger rule. Pieces that lack copies are sent again, with backoff, for half of the timeout; then it fails with
  * {@link ErrorCode#TOO_FEW_COPIES}. Thread-safe.
  */
 final class ParcelReplicator {
@@ -213,6 +213,7 @@ final class ParcelReplicator {
         }
         List<Member> holders = catalog.tileMap().holders(tile);
         return holders.stream().anyMatch(holder -> failing.contains(holder.site()))
+                        || (catalog.isGrowing() && !catalog.copyRule().isMet(holders))
                 ? Math.min(nodes, MAX_COPIES_PER_SITE)
                 : (int) holders.stream()
                         .filter(holder -> holder.site().equals(site))

@@ -139,13 +139,13 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
 
     /**
      * Returns once no promised loss can take every copy of the entries that this node has applied. Raft's quorum sees to
-     * that, unless a recovery has left fewer seats than the plan has. Then the nodes that have applied them must meet the
-     * copy rule, so that a further recovery would find them.
+     * that, unless the catalog {@linkplain CatalogView#isShortOfSeats is short of seats}. Then the nodes that have applied
+     * them must meet the copy rule, so that a recovery would find them.
      */
     public void awaitSafe(Duration timeout) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         long index = catalog.index();
-        while (catalog.voters().size() < catalog.seatPlan().seats()) {
+        while (catalog.isShortOfSeats()) {
             List<Member> all = catalog.federation().members();
             // The nodes that were lost may hang, and each ping would then take seconds.
             List<Member> likely =

@@ -5,7 +5,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.limits.CostClasses;
 import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.limits.FormatGate;
@@ -85,7 +87,8 @@ public final class CatalogStateMachine {
             return unchanged(head, map, new PendingWrites(), null);
         }
         budget.setCostClass(entry.getProposal().getCostClass());
-        StateTransition transition = new StateTransition(store, budget, head.toBuilder(), map, before.copyRule());
+        SeatPlan seats = head.getFormat() >= MemberRegistry.FORMAT_WITH_EARLY_RULE ? before.nextSeats() : before.seatPlan();
+        StateTransition transition = new StateTransition(store, budget, head.toBuilder(), map, seats.copyRule());
         Command command = Command.getDefaultInstance();
         try {
             command = Format2Commands.complete(

@@ -144,7 +144,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
     }
 
     long adoptSeatPlan() {
-        SeatPlan next = memberRegistry.seats().next(memberRegistry.federation());
+        SeatPlan next = memberRegistry.nextSeats(transition.head().getFormat());
         if (next.copyRule().implies(memberRegistry.seats().copyRule()) && next.isMetBy(voters(), transition.map())) {
             MemberRegistry.save(transition, memberRegistry.federation(), next);
         }

@@ -96,6 +96,15 @@ public final class StateView implements CatalogView {
     private volatile long datasetBytes;
     private volatile long lastStandIn;
     private volatile IntSupplier foundingFormat = () -> StateFormat.NEWEST;
+    private volatile @Nullable NextSeats nextSeats;
+
+    /** Kept because the copy rule is asked for with every piece. */
+    private record NextSeats(MemberRegistry registry, int format, SeatPlan plan) {
+        @SuppressWarnings("ReferenceEquality") // A registry is replaced whole, and is costly to compare.
+        boolean isOf(MemberRegistry current, int formatInForce) {
+            return registry == current && format == formatInForce;
+        }
+    }
     private volatile @Nullable EntryBudget applying;
 
     public StateView(KeyValueStore store, Federation initialMembers) {
@@ -363,7 +372,19 @@ public final class StateView implements CatalogView {
 
     @Override
     public CopyRule copyRule() {
-        return seatPlan().copyRule();
+        return nextSeats().copyRule();
+    }
+
+    @Override
+    public SeatPlan nextSeats() {
+        MemberRegistry registry = memberRegistry();
+        int format = format();
+        NextSeats known = nextSeats;
+        if (known == null || !known.isOf(registry, format)) {
+            known = new NextSeats(registry, format, registry.nextSeats(format));
+            nextSeats = known;
+        }
+        return known.plan();
     }
 
     @Override

@@ -93,7 +93,7 @@ final class HintedHandoff {
 
     private void handoff(List<HintedCopy> hintedCopies) {
         List<HintedCopy> reachable =
-                narrow(hintedCopies, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
+                narrow(hintedCopies, (_, leaf) -> canTakeOver(tileMap.holders(leaf)));
         // Holders read and verify a piece only once all of them report having it: one may lack it for days.
         List<HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
         // A holder may have died while another was verifying.
@@ -101,6 +101,11 @@ final class HintedHandoff {
         if (!withAllReceipts(present, receipts).isEmpty()) {
             ingestRegistry.handoff(network.self(), tileMap, receipts, SweepService.CATALOG_TIMEOUT);
         }
+    }
+
+    /** While a federation grows, a slot's holders fall short of the copy rule until it has moved. */
+    private boolean canTakeOver(List<Member> holders) {
+        return holders.stream().noneMatch(network::isSuspect) && catalog.copyRule().isMet(holders);
     }
 
     private Map<HintedCopy, List<Receipt>> ask(List<HintedCopy> hintedCopies, boolean verify) {

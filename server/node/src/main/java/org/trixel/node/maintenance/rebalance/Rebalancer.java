@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
@@ -24,8 +25,8 @@ import org.trixel.protocol.rpc.IdleTimeout;
  * share. {@link RebalancePlanner} chooses the moves, a few for each node at a time; repair copies the data; and
  * {@link MapSwitchover} finishes them.
  *
- * <p>It also cancels moves to nodes that are draining, and puts a stronger copy rule in force once the voters and the
- * holders of a grown federation meet it.
+ * <p>It also cancels moves to nodes that are draining, or that were planned for a weaker copy rule. It puts a stronger
+ * rule in force once the voters and the holders of a grown federation meet it.
  */
 public final class Rebalancer implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
@@ -63,10 +64,10 @@ public final class Rebalancer implements MaintenancePlanner {
     public void plan() {
         TileMap map = catalog.view().tileMap();
         SeatPlan seats = catalog.view().seatPlan();
-        SeatPlan next = seats.next(map.federation());
-        List<Integer> toDrainingNodes = movesToDrainingNodes(map);
-        if (!toDrainingNodes.isEmpty()) {
-            catalog.tileMapWriter().cancel(toDrainingNodes, List.of(), MaintenanceController.CATALOG_TIMEOUT);
+        SeatPlan next = catalog.view().nextSeats();
+        List<Integer> outdated = outdatedMoves(map, next.copyRule());
+        if (!outdated.isEmpty()) {
+            catalog.tileMapWriter().cancel(outdated, List.of(), MaintenanceController.CATALOG_TIMEOUT);
         } else if (!next.equals(seats) && next.isMetBy(catalog.view().voters(), map)) {
             LOG.info(
                     "The seats are now {}, and data survives {}",
@@ -74,7 +75,7 @@ public final class Rebalancer implements MaintenancePlanner {
                     next.copyRule().description());
             catalog.members().adoptSeatPlan(MaintenanceController.CATALOG_TIMEOUT);
         } else if (!(map.equals(balancedMap) && catalog.view().format() == balancedFormat) && pause.isOver()) {
-            beginRound(map, seats);
+            beginRound(map, next);
         }
     }
 
@@ -139,9 +140,9 @@ public final class Rebalancer implements MaintenancePlanner {
         return Math.clamp(MAX_ARRIVING_BYTES / (bytes / TileMap.SLOTS + 1), MIN_ARRIVING_SLOTS, MAX_ARRIVING_SLOTS);
     }
 
-    private static List<Integer> movesToDrainingNodes(TileMap map) {
+    private static List<Integer> outdatedMoves(TileMap map, CopyRule rule) {
         return map.moves().entrySet().stream()
-                .filter(move -> !RebalancePlanner.allows(map, move.getKey(), move.getValue()))
+                .filter(move -> !RebalancePlanner.allows(map, move.getKey(), move.getValue()) || !rule.isMet(move.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
