@@ -12,7 +12,7 @@ public final class StateFolder {
     private StateFolder() {}
 
     /** For what a client can do without: {@link #NONE} if the environment names no usable folder. */
-    static Path ifAny(Map<String, String> environment) {
+    public static Path ifAny(Map<String, String> environment) {
         try {
             Path folder = of(environment);
             return folder.isAbsolute() ? folder : NONE;

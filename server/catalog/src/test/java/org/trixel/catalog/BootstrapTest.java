@@ -47,24 +47,27 @@ class BootstrapTest {
             each(nodes.names(), nodes::wipe);
 
             each(nodes.allBut("a1"), nodes::start);
-            Path permit = nodes.permit("a1").file();
-            assertThat(nodes.start("a1").awaitFatal()).hasMessageContaining(permit.toString());
+            copyOutYesterdaysPermit();
+            assertAwaitsPermit(nodes.start("a1"));
             assertThat(nodes.names())
                     .allMatch(name -> nodes.describe(name).getBootstrapId().isEmpty());
             each(nodes.names(), nodes::stop);
 
-            Files.createFile(permit);
+            nodes.permit("a1").grant();
             nodes.found();
             assertThat(nodes.ingest("a1", 0)).isEqualTo(1);
-            assertThat(permit).doesNotExist();
+            assertThat(permitFile()).doesNotExist();
         }
     }
 
     @Test
     void anOldCopyOfThePermitHasLapsed() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {
-            Files.writeString(nodes.permit("a1").file(), "2020-01-01T00:00:00Z\n");
-            assertThat(nodes.start("a1").awaitFatal()).hasMessageContainingAll("may-found", "has expired");
+            nodes.found();
+            nodes.stop("a1");
+            nodes.wipe("a1");
+            Files.writeString(permitFile(), "2020-01-01T00:00:00Z\n");
+            assertAwaitsPermit(nodes.start("a1"));
         }
     }
 
@@ -74,17 +77,17 @@ class BootstrapTest {
             nodes.found();
             nodes.stop("a1");
             nodes.wipe("a1");
-            nodes.permit("a1").issue();
+            copyOutYesterdaysPermit();
 
             nodes.start("a1");
             nodes.awaitSeated("a1");
             assertThat(nodes.catalog("a1").view().dataset("rain")).isPresent();
-            assertThat(nodes.permit("a1").file()).doesNotExist();
+            assertThat(permitFile()).doesNotExist();
 
             nodes.stop("a1");
-            nodes.permit("a1").issue();
+            copyOutYesterdaysPermit();
             nodes.start("a1");
-            assertThat(nodes.permit("a1").file()).doesNotExist();
+            assertThat(permitFile()).doesNotExist();
         }
     }
 
@@ -101,8 +104,7 @@ class BootstrapTest {
             nodes.catalog("b1").sync(TestFederation.TIMEOUT);
 
             if (hasOldPermit) {
-                copyOutYesterdaysPermit(nodes);
-                Files.deleteIfExists(root.resolve("a1.has-grown"));
+                copyOutYesterdaysPermit();
             }
             TestNode founder = nodes.start("a1");
 
@@ -179,16 +181,13 @@ class BootstrapTest {
             each(List.of("b1", "c1"), nodes::join);
             await("all three vote", () -> nodes.voters("b1").size() == 3);
             nodes.ingest("b1", 0);
-            await("a1 has noted them", () -> Files.exists(root.resolve("a1.has-grown")));
             each(List.of("a1", "b1", "c1"), nodes::stop);
             nodes.wipe("a1");
 
             if (hasOldPermit) {
-                copyOutYesterdaysPermit(nodes);
+                copyOutYesterdaysPermit();
             }
-            TestNode founder = nodes.start("a1");
-            await("it waits or has stopped", () -> !founder.catalog.waitsFor().isEmpty() || founder.fatal.isDone());
-            assertThat(founder.catalog.waitsFor()).contains("waits for one of them to call");
+            assertAwaitsPermit(nodes.start("a1"));
 
             each(List.of("b1", "c1"), nodes::start);
             nodes.awaitReady(List.of("a1"));
@@ -196,9 +195,20 @@ class BootstrapTest {
         }
     }
 
-    private static void copyOutYesterdaysPermit(TestFederation nodes) throws IOException {
+    private static void assertAwaitsPermit(TestNode founder) throws InterruptedException {
+        await(
+                "it waits, is ready or has stopped",
+                () -> !founder.catalog.waitsFor().isEmpty() || founder.catalog.isReady() || founder.fatal.isDone());
+        assertThat(founder.catalog.waitsFor()).contains("waits for one of them to call", "trixel found");
+    }
+
+    private Path permitFile() {
+        return root.resolve("a1.may-found");
+    }
+
+    private void copyOutYesterdaysPermit() throws IOException {
         Files.writeString(
-                nodes.permit("a1").file(),
+                permitFile(),
                 Instant.now().plus(Duration.ofDays(6)).toString());
     }
 }

@@ -104,7 +104,7 @@ class LoneNodeTest {
         try (TestFederation nodes = new TestFederation(root, 1)) {
             fill(nodes);
             Files.delete(nodes.folder("a1").resolve("identity"));
-            nodes.permit("a1").issue();
+            nodes.permit("a1").grant();
             assertThat(nodes.start("a1").awaitFatal()).hasMessageContainingAll("identity", "backup");
         }
     }

@@ -183,6 +183,6 @@ class RestoredFederationTest {
         each(nodes.names(), nodes::backUp);
         each(nodes.names(), nodes::wipe);
         Files.createFile(TestNode.pieces(root, holderOfPieces));
-        nodes.permit("a1").issue();
+        nodes.permit("a1").grant();
     }
 }

@@ -104,7 +104,7 @@ final class TestFederation implements AutoCloseable {
         for (String name : names()) {
             certify(name);
         }
-        permit(names().getFirst()).issue();
+        permit(names().getFirst()).grant();
     }
 
     /** The Raft port lets a certificate speak only for the node that it names. */
@@ -118,8 +118,8 @@ final class TestFederation implements AutoCloseable {
                         TestNode.keysOf(root, name));
     }
 
-    BootstrapPermit permit(String name) {
-        return TestNode.permit(root, name);
+    BootstrapPermit permit(String name) throws IOException {
+        return TestNode.permit(root, name, federation);
     }
 
     static void await(String what, BooleanSupplier condition) throws InterruptedException {

@@ -85,7 +85,7 @@ final class TestNode implements AutoCloseable {
             catalog = new RatisCatalog(
                     settings,
                     root.resolve(self.name()),
-                    permit(root, self.name()),
+                    permit(root, self.name(), seedMembers.initialMembers()),
                     new HeldPieces(Files.exists(pieces(root, self.name())), root.resolve(self.name() + ".origin")),
                     member -> channels.computeIfAbsent(member, _ -> dialer.dial(member.host(), member.port())),
                     () -> {},
@@ -212,8 +212,8 @@ final class TestNode implements AutoCloseable {
         return new Federation(members, Tiling.DEFAULT);
     }
 
-    static BootstrapPermit permit(Path root, String name) {
-        return BootstrapPermit.beside(root.resolve(name + ".yaml"));
+    static BootstrapPermit permit(Path root, String name, Federation initialMembers) throws IOException {
+        return new BootstrapPermit(root.resolve(name + ".yaml"), credentials(root, name), initialMembers);
     }
 
     /** A file that stands for the pieces on a node's disk. */

@@ -66,12 +66,18 @@ public final class Node implements AutoCloseable {
         CarrierThreads.reserve();
         Node node = new Node();
         try {
-            node.assemble(config, BootstrapPermit.beside(configFile));
+            node.assemble(config, permitOf(configFile));
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
         }
+    }
+
+    /** The leave of the node with this configuration to found a new catalog. */
+    public static BootstrapPermit permitOf(Path configFile) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        return new BootstrapPermit(configFile, config.credentials(), config.members().initialMembers());
     }
 
     private synchronized void assemble(NodeConfig config, BootstrapPermit permit) throws IOException {

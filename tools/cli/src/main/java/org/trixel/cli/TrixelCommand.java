@@ -30,6 +30,7 @@ import org.trixel.cli.federation.HealingCommand;
 import org.trixel.cli.federation.MemberCommand;
 import org.trixel.cli.federation.NodeCommand;
 import org.trixel.cli.federation.RecoverCommand;
+import org.trixel.cli.federation.FoundCommand;
 import org.trixel.cli.federation.ResumeCommand;
 import org.trixel.cli.federation.RetentionCommand;
 import org.trixel.cli.federation.StatusCommand;
@@ -88,6 +89,7 @@ final class TrixelCommand implements CommandContext {
             ClusterCommand.class,
             ConfigureCommand.class,
             NodeCommand.class,
+            FoundCommand.class,
             MemberCommand.class,
             StatusCommand.class,
             HealingCommand.class,

@@ -19,6 +19,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.file.DurableFiles;
 import org.trixel.model.file.FileStatus;
+import org.trixel.node.Node;
 import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.ClientTokens;
 
@@ -81,8 +82,8 @@ record ClusterFolder(Path root) {
         return root.resolve("config/" + node + ".yaml");
     }
 
-    BootstrapPermit bootstrapPermit(Federation federation) {
-        return BootstrapPermit.beside(
+    BootstrapPermit bootstrapPermit(Federation federation) throws IOException {
+        return Node.permitOf(
                 configFile(InitialVoters.bootstrapNode(federation).name()));
     }
 

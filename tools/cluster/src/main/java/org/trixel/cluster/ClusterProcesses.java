@@ -50,7 +50,7 @@ final class ClusterProcesses {
             }
             if (clusterState.nodes().stream().allMatch(this::hasNoCatalog)) {
                 // No node can know this, but here every disk is in sight: there is no federation to be split from.
-                folder.bootstrapPermit(settings.federation()).issue();
+                folder.bootstrapPermit(settings.federation()).grant();
             }
             Map<String, Process> started = new HashMap<>();
             for (String name : names) {

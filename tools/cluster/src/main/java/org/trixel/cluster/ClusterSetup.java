@@ -76,7 +76,6 @@ final class ClusterSetup {
                     .write(folder.configFile(name));
             nodes.add(listing(folder, member).withHttpPort(httpPort));
         }
-        folder.bootstrapPermit(federation).issue();
         publish(folder, new ClusterFolder.Settings(spec, federation), new ClusterState(nodes, 0));
     }
 

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.model.error.ErrorCode;
@@ -31,6 +30,7 @@ import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.file.DurableFiles;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.HttpSettings;
+import org.trixel.node.Node;
 import org.trixel.node.NodeConfig;
 import org.trixel.node.maintenance.gc.SweepService;
 import org.trixel.node.query.coordinator.JobLimits;
@@ -77,14 +77,36 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             for (Member member : federation.members()) {
                 writeNode(member, authority, TokenHashes.of(token, operatorToken), folder.resolve(member.name()));
             }
-            BootstrapPermit.beside(folder.resolve(
+            Node.permitOf(folder.resolve(
                                     InitialVoters.bootstrapNode(federation).name())
                             .resolve(CONFIG))
-                    .issue();
+                    .grantWithFolder();
             writeEnvironments(folder, federation.members(), Set.of(), token);
             writeOperatorEnvironment(folder, operatorToken);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);
+        }
+    }
+
+    /** Lets the first node found a new catalog, once, if this user runs it on this machine. Returns its name. */
+    public static String allowFounding(Path configFile) {
+        NodeConfig config = NodeConfig.read(configFile);
+        Member first = InitialVoters.bootstrapNode(config.members().initialMembers());
+        if (!config.members().joined().isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Nodes have joined this federation, so it has been founded. Start them. If its catalog is lost, run"
+                            + " 'trixel recover'.");
+        }
+        if (!config.self().equals(first)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Only the first node founds the catalog. Run this on the machine of %s.", first);
+        }
+        try {
+            Node.permitOf(configFile).grant();
+            return first.name();
+        } catch (IOException e) {
+            throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot let %s found the catalog: %s", first, e).causedBy(e);
         }
     }
 

@@ -63,5 +63,6 @@ final class NewNodeSetup {
         for (Path config : configs) {
             readConfig(config).withJoined(joined).write(config);
         }
+        JoinedNames.keep(NodeConfig.read(configs.getFirst()).credentials(), joined.getLast());
     }
 }

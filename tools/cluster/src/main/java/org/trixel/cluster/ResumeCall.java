@@ -14,6 +14,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.NodeConfig;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
 
 /**
@@ -25,10 +26,12 @@ final class ResumeCall implements AutoCloseable {
 
     private final String node;
     private final Dialer.CloseableChannel channel;
-    private final ResumeRequest request;
+    private final NodeCredentials credentials;
+    private ResumeRequest request;
 
     ResumeCall(NodeConfig config, String host, List<Member> members) {
         this.node = config.name();
+        this.credentials = config.credentials();
         this.request = ResumeRequest.newBuilder()
                 .addAllMembers(members.stream().map(Member::name).toList())
                 .build();
@@ -38,6 +41,11 @@ final class ResumeCall implements AutoCloseable {
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.BAD_FILE, "Cannot read the key of node %s: %s", node, e).causedBy(e);
         }
+    }
+
+    /** For a folder that may be an old copy. */
+    void addJoinedNames() {
+        request = request.toBuilder().addAllMembers(JoinedNames.of(credentials)).build();
     }
 
     String node() {

@@ -15,7 +15,7 @@ import org.trixel.protocol.rpc.TaskGroup;
 
 /**
  * Lets a small federation go on after most of its voters have rebooted, for {@code trixel resume}. It gives every node the
- * list of members in the operator's folder, and waits until the catalog works.
+ * list of members in the operator's folder, with the {@link JoinedNames}, and waits until the catalog works.
  */
 public final class Resumption {
     /** A voter that was down while a member joined learns of it from its peers. */
@@ -38,6 +38,7 @@ public final class Resumption {
                         cluster.nodes().stream().map(cluster::resumeCall).toList())
                 .orElseGet(() -> Deployment.resumeCalls(folder));
         try {
+            calls.forEach(ResumeCall::addJoinedNames);
             return new Resumption(calls).await(timeout);
         } finally {
             calls.forEach(ResumeCall::close);

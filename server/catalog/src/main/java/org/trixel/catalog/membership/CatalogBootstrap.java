@@ -2,7 +2,6 @@ package org.trixel.catalog.membership;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +27,6 @@ import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 
@@ -52,8 +50,10 @@ final class CatalogBootstrap {
     static final String CATALOG_IS_LOST =
             "There are pieces, but no node that answers has their catalog. It keeps them, and waits for a node with the catalog or a backup of it";
 
-    private static final String AWAITS_LATER_MEMBERS =
-            "Its disk is empty, and nodes have joined that its configuration does not list. It waits for one of them to call, or for the current configuration";
+    private static final String AWAITS_PERMIT =
+            "Its disk is empty, and no node that it knows has a catalog. If nodes have joined, it waits for one of them to"
+                    + " call, or for the current configuration. To found a new one, run 'trixel found"
+                    + " --config FILE' on its machine, as its user";
 
     private static final Logger LOG = LoggerFactory.getLogger(CatalogBootstrap.class);
     /** For nodes that joined later, and have the catalog now. Their leader calls the initial voters every second. */
@@ -73,14 +73,12 @@ final class CatalogBootstrap {
     private final CatalogNodeContext node;
     private final BootstrapPermit permit;
     private final List<Member> voters;
-    private final GrowthMark growth;
     private volatile boolean findsCatalogLost;
-    private volatile boolean awaitsLaterMembers;
+    private volatile boolean awaitsPermit;
 
     CatalogBootstrap(CatalogNodeContext node, BootstrapPermit permit) {
         this.node = node;
         this.permit = permit;
-        this.growth = new GrowthMark(permit);
         this.voters = InitialVoters.of(node.seedMembers().initialMembers());
     }
 
@@ -130,16 +128,13 @@ final class CatalogBootstrap {
         }
         return findsCatalogLost || node.pieces().exist()
                 ? Optional.of(CATALOG_IS_LOST)
-                : Optional.of(AWAITS_LATER_MEMBERS).filter(_ -> awaitsLaterMembers);
+                : Optional.of(AWAITS_PERMIT).filter(_ -> awaitsPermit);
     }
 
-    /** For a node whose replica is up to date. */
-    void noteMembers() {
-        if (node.self().equals(voters.getFirst())) {
-            Federation initial = node.seedMembers().initialMembers();
-            // Members are listed in the order in which they joined.
-            growth.set(
-                    initial.find(node.federation().members().getLast().name()).isEmpty());
+    /** A permit that is granted to a node with a catalog must not outlast its disk. */
+    void withdrawNeedlessPermit() throws IOException {
+        if (node.identity().bootstrap().isPresent()) {
+            permit.withdraw();
         }
     }
 
@@ -217,18 +212,13 @@ final class CatalogBootstrap {
         if (isCatalogLost(allAnswers.values())) {
             return Optional.empty();
         }
-        if (!permit.isHandMade() && growth.exists()) {
-            if (!awaitsLaterMembers) {
-                LOG.warn(
-                        "{} founds no new catalog. {}. To bootstrap a new, empty federation instead, make {} an empty file.",
-                        node.self(),
-                        AWAITS_LATER_MEMBERS,
-                        permit.file());
+        if (!permit.isValid()) {
+            if (!awaitsPermit) {
+                LOG.warn("{} founds no new catalog. {}.", node.self(), AWAITS_PERMIT);
             }
-            awaitsLaterMembers = true;
+            awaitsPermit = true;
             return Optional.empty();
         }
-        checkPermit();
         Bootstrap.Builder bootstrap = Bootstrap.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllFederation(node.federationText())
@@ -238,11 +228,14 @@ final class CatalogBootstrap {
         return Optional.of(bootstrap.build());
     }
 
-    /** A permit may be a copy of one that was used. The older it is, the more a federation may have grown since. */
+    /** A permit's file may be a copy of one that was used. The older it is, the more a federation may have grown since. */
     private boolean mayYetBeCalled() throws IOException {
         Duration waited = TIME_TO_BE_CALLED.minus(timeToBeCalled.left());
         return !timeToBeCalled.isOver()
-                && (!permit.isValid() || waited.compareTo(permit.age().dividedBy(AGE_TO_WAIT_RATIO)) < 0);
+                && !permit.isGranted()
+                && permit.ageOfFile()
+                        .map(age -> waited.compareTo(age.dividedBy(AGE_TO_WAIT_RATIO)) < 0)
+                        .orElse(true);
     }
 
     private boolean lacksVoters(Set<Member> answering) {
@@ -270,19 +263,6 @@ final class CatalogBootstrap {
         }
         findsCatalogLost = isLost;
         return isLost;
-    }
-
-    private void checkPermit() throws IOException {
-        if (!permit.isValid()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "Node %s has an empty disk, and no node that it knows belongs to a federation.%s If nodes have joined"
-                            + " since its configuration was written, give it the current one. To bootstrap a new, empty"
-                            + " federation instead, make %s an empty file, and start the node again.",
-                    node.self(),
-                    Files.exists(permit.file()) ? " Its permit to bootstrap one has expired." : "",
-                    permit.file());
-        }
     }
 
     /**

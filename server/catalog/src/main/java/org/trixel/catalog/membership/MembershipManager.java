@@ -158,9 +158,7 @@ public final class MembershipManager implements AutoCloseable {
         if (!ready || shouldStart) {
             join(shouldStart);
         }
-        if (ready) {
-            catalogBootstrap.noteMembers();
-        }
+        catalogBootstrap.withdrawNeedlessPermit();
         node.identity().raiseFormat(node.replica().view().format());
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
     }

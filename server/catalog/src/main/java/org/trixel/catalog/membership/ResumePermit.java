@@ -2,6 +2,7 @@ package org.trixel.catalog.membership;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,12 @@ final class ResumePermit {
         this.isAccountedFor = isAccountedFor;
     }
 
-    void grant(List<String> members) {
-        this.members = List.copyOf(members);
+    /** An older list takes back no name that a newer one gave. */
+    synchronized void grant(List<String> more) {
+        List<String> listed = members;
+        members = Stream.concat(listed == null ? Stream.empty() : listed.stream(), more.stream())
+                .distinct()
+                .toList();
     }
 
     boolean isGranted() {

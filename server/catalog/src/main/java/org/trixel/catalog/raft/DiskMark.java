@@ -38,6 +38,11 @@ public record DiskMark(String disk) {
 
     private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
 
+    /** This user's folder in the machine's shared memory, if there is one. */
+    public static Optional<Path> folder() {
+        return Optional.of(FOLDER).filter(_ -> IS_USABLE);
+    }
+
     public Path file() {
         return FOLDER.resolve(disk);
     }

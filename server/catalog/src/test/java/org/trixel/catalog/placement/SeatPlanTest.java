@@ -33,6 +33,24 @@ class SeatPlanTest {
         assertThat(plan.canBeKeptBy(federation(active))).isEqualTo(isKept);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1     | 1 2 1   | {a=1, b=1, c=1}
+            3     | 3 1 1   | {a=1, b=1, c=1}
+            5     | 5 5 1   | {a=5}
+            5     | 5 3 3   | {a=3, b=3, c=3}
+            5     | 5 5 5   | {a=5, b=5, c=5}
+            1 1 1 | 5 3 3   | {a=3, b=3, c=3}
+            3 3 3 | 5 5 4   | {a=3, b=3, c=3}
+            5 5 5 | 5 4 5 5 | {a=5, c=5, d=5}
+            """)
+    void nodesGoWithoutASeatIfThatGivesAStrongerRule(String initialMembers, String active, String seats) {
+        SeatPlan plan = SeatPlan.of(InitialVoters.of(federation(initialMembers)));
+        SeatPlan strongest = plan.strongest(federation(active));
+        assertThat(strongest.seatsBySite()).hasToString(seats);
+        assertThat(strongest.next(federation(active))).isEqualTo(strongest);
+    }
+
     private static Federation federation(String sizes) {
         return Samples.federation(
                 Stream.of(sizes.split(" ")).mapToInt(Integer::parseInt).toArray());

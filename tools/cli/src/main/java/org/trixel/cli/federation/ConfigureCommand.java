@@ -82,6 +82,8 @@ public final class ConfigureCommand extends AnsweringCommand {
                 """
                 Wrote a folder for each of %s to %s. Copy each to its host, and run there:
                   ./trixel node --config NAME/node.yaml
+                Under three sites of five nodes, also run this once on the first host:
+                  ./trixel found --config NAME/node.yaml
                 Clients use SITE.env, which holds the token. Give %s to operators only.\
                 """.formatted(HumanFormat.count(members.size(), "node"), output, Deployment.OPERATOR_ENVIRONMENT));
     }
