@@ -207,8 +207,6 @@ class BootstrapTest {
     }
 
     private void copyOutYesterdaysPermit() throws IOException {
-        Files.writeString(
-                permitFile(),
-                Instant.now().plus(Duration.ofDays(6)).toString());
+        Files.writeString(permitFile(), Instant.now().plus(Duration.ofDays(6)).toString());
     }
 }

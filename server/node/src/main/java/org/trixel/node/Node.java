@@ -77,7 +77,8 @@ public final class Node implements AutoCloseable {
     /** The leave of the node with this configuration to found a new catalog. */
     public static BootstrapPermit permitOf(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
-        return new BootstrapPermit(configFile, config.credentials(), config.members().initialMembers());
+        return new BootstrapPermit(
+                configFile, config.credentials(), config.members().initialMembers());
     }
 
     private synchronized void assemble(NodeConfig config, BootstrapPermit permit) throws IOException {

@@ -83,8 +83,7 @@ record ClusterFolder(Path root) {
     }
 
     BootstrapPermit bootstrapPermit(Federation federation) throws IOException {
-        return Node.permitOf(
-                configFile(InitialVoters.bootstrapNode(federation).name()));
+        return Node.permitOf(configFile(InitialVoters.bootstrapNode(federation).name()));
     }
 
     Path hostsFile(String site) {

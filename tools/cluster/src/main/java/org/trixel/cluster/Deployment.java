@@ -77,8 +77,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             for (Member member : federation.members()) {
                 writeNode(member, authority, TokenHashes.of(token, operatorToken), folder.resolve(member.name()));
             }
-            Node.permitOf(folder.resolve(
-                                    InitialVoters.bootstrapNode(federation).name())
+            Node.permitOf(folder.resolve(InitialVoters.bootstrapNode(federation).name())
                             .resolve(CONFIG))
                     .grantWithFolder();
             writeEnvironments(folder, federation.members(), Set.of(), token);
@@ -100,13 +99,16 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         }
         if (!config.self().equals(first)) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "Only the first node founds the catalog. Run this on the machine of %s.", first);
+                    ErrorCode.BAD_ARGUMENT,
+                    "Only the first node founds the catalog. Run this on the machine of %s.",
+                    first);
         }
         try {
             Node.permitOf(configFile).grant();
             return first.name();
         } catch (IOException e) {
-            throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot let %s found the catalog: %s", first, e).causedBy(e);
+            throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot let %s found the catalog: %s", first, e)
+                    .causedBy(e);
         }
     }
 

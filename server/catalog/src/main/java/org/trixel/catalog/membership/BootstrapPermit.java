@@ -60,7 +60,8 @@ public final class BootstrapPermit {
     }
 
     private static void issueAs(Path place) throws IOException {
-        DurableFiles.write(place, (Instant.now().plus(LIFETIME).truncatedTo(ChronoUnit.SECONDS) + "\n").getBytes(UTF_8));
+        DurableFiles.write(
+                place, (Instant.now().plus(LIFETIME).truncatedTo(ChronoUnit.SECONDS) + "\n").getBytes(UTF_8));
     }
 
     boolean isValid() throws IOException {

@@ -40,7 +40,8 @@ record Acknowledgements(PeerNetwork network, Catalog catalog) {
         long version = catalog.ingests().outcomeOf(ingest).orElseThrow().getVersion();
         awaitEntries(version, timeout);
         // While the federation grows, the commit may have been checked against a weaker rule.
-        if ((sinceCounted.filter(Acknowledgements::isFresh).isEmpty() || catalog.view().isGrowing())
+        if ((sinceCounted.filter(Acknowledgements::isFresh).isEmpty()
+                        || catalog.view().isGrowing())
                 && catalog.ingests().stateOf(ingest) instanceof IngestState.Committed(long serial)) {
             awaitCopies(
                     version,

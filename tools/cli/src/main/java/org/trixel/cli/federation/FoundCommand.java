@@ -25,7 +25,8 @@ public final class FoundCommand extends AnsweringCommand {
         terminal()
                 .answer(
                         founder,
-                        () -> "%s founds the catalog once all the voters run, unless one of them has a catalog. See 'trixel status'."
-                                .formatted(founder.node()));
+                        () ->
+                                "%s founds the catalog once all the voters run, unless one of them has a catalog. See 'trixel status'."
+                                        .formatted(founder.node()));
     }
 }

@@ -7,7 +7,6 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.limits.CostClasses;
 import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.limits.FormatGate;
@@ -16,6 +15,7 @@ import org.trixel.catalog.state.limits.UnknownEntry;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.RefusalTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.VersionGaps;
@@ -87,7 +87,8 @@ public final class CatalogStateMachine {
             return unchanged(head, map, new PendingWrites(), null);
         }
         budget.setCostClass(entry.getProposal().getCostClass());
-        SeatPlan seats = head.getFormat() >= MemberRegistry.FORMAT_WITH_EARLY_RULE ? before.nextSeats() : before.seatPlan();
+        SeatPlan seats =
+                head.getFormat() >= MemberRegistry.FORMAT_WITH_EARLY_RULE ? before.nextSeats() : before.seatPlan();
         StateTransition transition = new StateTransition(store, budget, head.toBuilder(), map, seats.copyRule());
         Command command = Command.getDefaultInstance();
         try {

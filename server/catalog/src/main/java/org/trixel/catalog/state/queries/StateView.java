@@ -105,6 +105,7 @@ public final class StateView implements CatalogView {
             return registry == current && format == formatInForce;
         }
     }
+
     private volatile @Nullable EntryBudget applying;
 
     public StateView(KeyValueStore store, Federation initialMembers) {

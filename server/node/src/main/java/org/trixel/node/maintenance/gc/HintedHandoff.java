@@ -92,8 +92,7 @@ final class HintedHandoff {
     }
 
     private void handoff(List<HintedCopy> hintedCopies) {
-        List<HintedCopy> reachable =
-                narrow(hintedCopies, (_, leaf) -> canTakeOver(tileMap.holders(leaf)));
+        List<HintedCopy> reachable = narrow(hintedCopies, (_, leaf) -> canTakeOver(tileMap.holders(leaf)));
         // Holders read and verify a piece only once all of them report having it: one may lack it for days.
         List<HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
         // A holder may have died while another was verifying.
@@ -105,7 +104,8 @@ final class HintedHandoff {
 
     /** While a federation grows, a slot's holders fall short of the copy rule until it has moved. */
     private boolean canTakeOver(List<Member> holders) {
-        return holders.stream().noneMatch(network::isSuspect) && catalog.copyRule().isMet(holders);
+        return holders.stream().noneMatch(network::isSuspect)
+                && catalog.copyRule().isMet(holders);
     }
 
     private Map<HintedCopy, List<Receipt>> ask(List<HintedCopy> hintedCopies, boolean verify) {

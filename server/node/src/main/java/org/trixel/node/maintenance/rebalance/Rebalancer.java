@@ -142,7 +142,8 @@ public final class Rebalancer implements MaintenancePlanner {
 
     private static List<Integer> outdatedMoves(TileMap map, CopyRule rule) {
         return map.moves().entrySet().stream()
-                .filter(move -> !RebalancePlanner.allows(map, move.getKey(), move.getValue()) || !rule.isMet(move.getValue()))
+                .filter(move ->
+                        !RebalancePlanner.allows(map, move.getKey(), move.getValue()) || !rule.isMet(move.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
