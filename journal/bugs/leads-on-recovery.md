@@ -9,7 +9,7 @@ An independent check listed these.
 
 **A restored machine that leads alone.** It takes a list of members as old as the backup, and no call from any later node. The machine then sees just what it saw at a reboot before they joined, so no fix is possible.
 Most of the voters that it knows were restored, which the guarantees exclude. `RestoredDisksTest` shows that it stops at the true leader's first call.
-`known/test_old_folders.py` brings this about, and [the second founding](b519-old-permit-founds-again.md) too (K15).
+[B916](b916-founding-once.md) later narrowed this, and ended [the second founding](b519-old-permit-founds-again.md) (K15).
 
 **A catalog's folder that is put back by hand.** Jobs fail for cells that were compacted or split since, as `known/test_restored_catalog_folder.py` shows. Nothing tells the nodes of such a copy, so nothing holds its pieces.
 We weighed two fixes, and built neither:
