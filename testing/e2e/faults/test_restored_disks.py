@@ -1,6 +1,8 @@
 """Disks and machines that come back from a backup. `RestoredDisksTest` has the finer cases, but no growth."""
 
+import os
 import shutil
+import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -8,7 +10,7 @@ import numpy as np
 import pytest
 
 from harness.backup import Backup
-from harness.cluster import Cluster, eventually, trixel
+from harness.cluster import REPOSITORY, Cluster, eventually, trixel
 from harness.known import within
 from harness.mirror import Mirror
 from harness.weather import MAIN_JOB, Weather
@@ -166,13 +168,21 @@ def test_a_first_node_that_has_led_alone_meanwhile_stops_when_the_others_return(
         others = grow(cluster, mirror)
         cluster.freeze(*others)
         backup.restore(reboot=True)
-        cluster.start(first)
-        trixel("resume", folder=old_folder).succeeded()
-        eventually(lambda: cluster.status(node=first)["catalog_available"], "it leads alone")
+        # `cluster start-node` would tell it of the others, and so would the machine that added them.
+        command = [REPOSITORY / "trixel", "node", "--config", cluster.folder / "config" / f"{first}.yaml"]
+        log = tmp_path / "first.log"
+        with log.open("w") as output:
+            node = subprocess.Popen(command, stdout=output, stderr=output, env=os.environ | {"TRIXEL_HEAP": "384m"})
+        try:
+            trixel("resume", folder=old_folder, env={"XDG_STATE_HOME": str(tmp_path / "elsewhere")}).succeeded()
+            eventually(lambda: cluster.status(node=first)["catalog_available"], "it leads alone")
 
-        cluster.thaw(*others)
-        eventually(lambda: not cluster.is_running(first), "it has stopped")
-        assert cluster.times_logged("has led a catalog of its own")
+            cluster.thaw(*others)
+            eventually(lambda: node.poll() is not None, "it has stopped")
+        finally:
+            node.kill()
+            node.wait()
+        assert "has led a catalog of its own" in log.read_text()
         eventually(lambda: cluster.status(node=others[0])["catalog_available"], "the others carry on")
         assert cluster.status(node=others[0])["version"] == mirror.reference.version
 

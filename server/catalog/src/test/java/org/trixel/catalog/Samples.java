@@ -106,13 +106,22 @@ public final class Samples {
         units.forEach(batch::addUnits);
         Map<Member, List<Tile>> held = new LinkedHashMap<>();
         for (Tile tile : tiles) {
-            view.tileMap()
-                    .holders(tile)
+            keepersOf(view, tile)
                     .forEach(holder ->
                             held.computeIfAbsent(holder, _ -> new ArrayList<>()).add(tile));
         }
         held.forEach((holder, its) -> batch.addReceipts(receipt(view, holder, its)));
         return batch.setCells(10L * batch.getUnitsCount());
+    }
+
+    /** While a federation grows, a coordinator adds handoff nodes to the holders. */
+    private static List<Member> keepersOf(CatalogView view, Tile tile) {
+        List<Member> holders = view.tileMap().holders(tile);
+        return view.copyRule().isMet(holders)
+                ? holders
+                : view.federation().members().stream()
+                        .filter(member -> view.diskOf(member).isPresent())
+                        .toList();
     }
 
     public static Receipt receipt(CatalogView view, Member member, List<Tile> tiles) {
