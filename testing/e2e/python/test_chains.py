@@ -50,7 +50,7 @@ def draw_selection(x, random):
 def draw_step(x, random):
     """As a formula of `x`, so that a failure can be run again by hand."""
     dims = [str(name) for name in random.permutation(list(x.dims))[: random.integers(1, 3)]]
-    reduce = random.choice(["max({})", "mean({})", "count({})", "sum({} **empty)"]).format
+    reduce = random.choice(["max({})", "mean({})", "count({})", "sum({})"]).format
     steps = [draw_selection(x, random)] * 4 + [f"x.{reduce(f'{dims},')}"] * 3 + ["x.where(x > 3.01)"]
     if isinstance(x, xr.Dataset):
         steps += ["x.v", "x.pr", "x.v - x.pr", "x.pr.where(x.v > 5.01)", "x.where(x.v > 5.01)"]
@@ -62,8 +62,8 @@ def draw_step(x, random):
     return str(random.choice(steps))
 
 
-IN_XARRAY = {"drop": {"drop": True}, "empty": {"min_count": 1}, "on": lambda p, x: p}
-IN_TRIXEL = {"drop": {}, "empty": {}, "on": lambda p, x: p.match_cell(x)}
+IN_XARRAY = {"drop": {"drop": True}, "on": lambda p, x: p}
+IN_TRIXEL = {"drop": {}, "on": lambda p, x: p.match_cell(x)}
 
 
 @pytest.mark.parametrize("name", AXES)
@@ -84,7 +84,7 @@ def test_random_chains_agree_with_xarray(store, data, random, job_count, name):
             with pytest.raises(tx.Refused):
                 run(store[name], chain)
             continue
-        found, (wanted,) = run(store[name], chain).reset_coords(drop=True), xr.broadcast(x)
+        found, wanted = run(store[name], chain).reset_coords(drop=True), x
         wanted = wanted.assign_coords({each: x[each].astype(str).astype(float) for each in {"lat", "lon"} & {*x.dims}})
         if "lon" in found.dims:
             found, wanted = (each.assign_coords(lon=each.lon % 360) for each in (found, wanted))

@@ -59,18 +59,20 @@ final class JobBinder {
     Job bind(String regionsGeoJson) {
         Dataset driver = dataset(spec.get("from").text());
         Map<String, Dataset> aliases = aliases(driver);
-        SetReader sets = new SetReader(aliases);
+        SetReader sets = new SetReader(aliases, spec.formats());
         Loops loops = Loops.read(spec.get("for_each"), sets);
         NameResolver names = new NameResolver(
                 aliases,
                 spec.get("select"),
                 loops,
                 RunningValue.namesIn(spec.get("running"), driver, loops),
-                spec.get("group").get("regrid").isPresent());
-        ValueGroups by =
-                new ValueGroupReader(names, sets).read(spec.get("group").get("by"));
+                spec.get("group").get("regrid").isPresent(),
+                spec.formats());
+        ValueGroupReader byReader = new ValueGroupReader(names, sets);
+        ValueGroups bare = byReader.read(spec.get("group").get("by"));
         JobFormulas formulas =
-                FormulaReader.read(spec.get("running"), spec.get("where"), by.keys(), spec.get("compute"), names);
+                FormulaReader.read(spec.get("running"), spec.get("where"), bare.keys(), spec.get("compute"), names);
+        ValueGroups by = byReader.labelled(bare, spec.get("group").get("by"));
 
         StampRule stamps = stampRule(driver, aliases, formulas);
         List<Join> joins = new ArrayList<>();
@@ -78,7 +80,7 @@ final class JobBinder {
                 .members()
                 .forEach((alias, field) ->
                         joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)), stamps)
-                                .read(alias, formulas.layersOf(joins.size()))));
+                                .read(alias, formulas.layersAndCoordinatesOf(joins.size()))));
 
         Optional<Dataset> grid = spec.get("group")
                 .get("grid")
@@ -105,7 +107,14 @@ final class JobBinder {
         }
         checkNamesInResult(grouping);
         spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));
-        return new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
+        Job job = new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
+        if (!spec.formats().isBeforeFormat9() && LongitudeRange.isPassedBy(job)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_JOB,
+                    "The job compares or bins 'lon' by a longitude outside -180 to 180, which no cell has. For"
+                            + " longitudes from 0 to 360, write mod(lon, 360) wherever it has lon.");
+        }
+        return job;
     }
 
     private void checkNamesInResult(Grouping grouping) {
