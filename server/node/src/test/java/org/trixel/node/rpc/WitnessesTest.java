@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,11 +68,10 @@ class WitnessesTest {
 
     private static Witnesses shortOfSeats(DyingNodes nodes) {
         return new Witnesses(
-                nodes,
-                Reflection.newProxy(
-                        CatalogView.class,
-                        (_, method, arguments) -> method.getName().equals("voters")
-                                ? List.of()
-                                : method.invoke(nodes.catalog.view(), arguments)));
+                nodes, Reflection.newProxy(CatalogView.class, (view, method, arguments) -> switch (method.getName()) {
+                    case "voters" -> List.of();
+                    case "isShortOfSeats" -> InvocationHandler.invokeDefault(view, method);
+                    default -> method.invoke(nodes.catalog.view(), arguments);
+                }));
     }
 }
