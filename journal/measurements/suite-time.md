@@ -1,7 +1,45 @@
 # Scheduling the test suite
 
-The suite was rescheduled three times. The second time, it went from between 28 and 35 minutes to 23.2 on 32 cores, while it grew by half in Python tests. **The aim was 15, and was missed:**
-the tests use about 33,000 processor seconds, which are 17 minutes of 32 cores, so no schedule can reach it.
+The suite was rescheduled three times, and then divided between two commands. One command could not reach the aim of 15 minutes on 32 cores:
+the tests used about 33,000 processor seconds (cpu-s), which are 17 minutes of the whole machine.
+
+## The fourth time: two commands
+
+The suite took 29 to 38 minutes, and failed by chance in two of four runs. By the times that `order.txt` then held, `./trixel test` now has 16,000 s of units, before the savings below.
+`./trixel test faults` has 22,700 s, and 3,300 s of tests with bounds on time. No test was dropped.
+
+All figures are single runs on 8 cores of a virtual machine with a load of 30 to 190, whose host took up to half of the time away. So they are rough, and the wall times more so.
+
+A profile of nine files of `answers/` and `python/` gave about 1,250 cpu-s. Nodes took 485, pytest 241, 79 exports 231, the lasting JVMs 100, nine `cluster up` 80, and compiling `CommandLoop` fifteen times 32.
+
+| change | what it gains by itself |
+|---|---|
+| A local cluster's authority has a key of 2,048 bits. `configure` keeps 3,072. | A key takes 0.76 cpu-s for 3.34, as the mean of eight under C1. Every new cluster gains that, a user's too. |
+| `CommandLoop` is compiled once for a build. | 2.1 cpu-s for each lasting JVM, of which most files have two. |
+| Exports in `answers/` run in the lasting JVM. | They took 231 cpu-s as processes. The whole of `test_exports.py` now takes 168. |
+| Twenty-one files take turns on four nodes, and each drops the datasets of the one before. | They take 523 cpu-s, or 25 a file. They were not run apart on the same build. Two of them took 53 cpu-s on one node. We estimate 20 cpu-s for each of the 17 starts that are saved. |
+| The Python client's tests load their seven datasets through a lasting JVM. | Fourteen commands took about 17 cpu-s for each file. What remains was not measured apart. |
+| The protocol's Python modules are generated once. | Each worker took 0.7 s for that, one after the other. |
+| `await_full_replication` takes its second and later looks through a lasting JVM, every 0.8 s. | A look costs 0.07 cpu-s for 0.8, by an earlier measurement. A wait that ends at once starts no such JVM. |
+| The catalog, `node`, `piece` and `compute` are dealt into units by class. | No work is saved. The longest unit of the first three took 273 s, where the modules had taken 1,192, 483 and 500 in a whole run. Of those 273 s, `LogFuzzTest` took 262. |
+| Each JVM of a simulation leads a session. | Not measured. Linux divides the cores among sessions, so four JVMs together had one node's share. We think that this is why the main simulation took 831 s. |
+| `python/test_analyses.py` is three units. | The longest took 166 s, and they use 461 cpu-s together. The whole file took 180 s on a less busy machine, so its 813 s in a whole run must have come from crowding. Dividing it costs two more nodes. |
+| pip leaves compiling to `compileall`, which uses every core. | Not measured. |
+| The chaos checker judges answers in up to eight processes. | A history of one fault and 59 jobs took 2.8 s for 3.4, with the same verdict. The longer history of the test, which took 44 s, was not timed. |
+
+For dependability, every build ends before the first test, and the tests with bounds on time run four at once on an otherwise idle machine.
+
+The catalog's Raft tests are among those. We first ran their four units beside other fault tests, on 8 cores that had three times their share of work. Three of 49 tests in one unit then failed,
+waiting for a node to be ready or for the catalog to answer. We take that for starvation, but did not prove it. Each unit runs five tests at once, as Maven alone does, where the one unit had run twelve.
+
+| tried or weighed | outcome |
+|---|---|
+| One ready authority for all tests | Some tests need two federations that do not trust each other, and users would gain nothing. |
+| Sending the checker's timeline to its processes | It blamed right answers, since the reference's calendars do not survive pickling. Each process now replays the writes. |
+| A unit for each range of the main simulation's seeds | Its test asserts that the 300 schedules together reach some fifty rare states, and a part of them could not. The seeds stay divided among four JVMs of one test. |
+| Pinning timed tests to cores | Nodes size their threads by the cores that they see, so it would change those tests. |
+| Warm nodes for every file, by default | Some files kill their node, or count its versions and jobs. A new file would pass alone and fail in the suite. So the files are listed, and `python/` is not yet among them. |
+| Exports in a lasting JVM everywhere | A fault test uses exports as its load, and would have had them take turns. |
 
 ## Capacity
 

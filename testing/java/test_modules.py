@@ -23,7 +23,7 @@ MODULES = sorted(str(folder.parents[2].relative_to(REPOSITORY)) for folder in RE
 SLICES = {"core/compute": 2, "core/piece": 3, "server/catalog": 2, "server/node": 3}
 
 CATALOG = "server/catalog"
-# Its classes that start real Raft servers, and harm them.
+# Its classes that start real Raft servers, and harm them. They wait for elections within bounds on time.
 RAFT_SLICES = 4
 
 SIMULATION = "testing/simulation"
@@ -63,7 +63,7 @@ def units():
         if module == CATALOG:
             sources = REPOSITORY / module / "src/test/java"
             with_raft = [name for name in classes if "TestFederation" in (sources / name).read_text()]
-            yield from dealt(f"{module}-raft", module, with_raft, RAFT_SLICES, pytest.mark.faults)
+            yield from dealt(f"{module}-raft", module, with_raft, RAFT_SLICES, pytest.mark.timed)
             classes = [name for name in classes if name not in with_raft]
         yield from dealt(module, module, classes, SLICES.get(module, 1))
 

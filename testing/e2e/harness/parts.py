@@ -43,4 +43,4 @@ def part_of(test: pytest.Item) -> str:
     for part, entries in (("main", DIRECTED), ("timed", TIMED), ("faults", FAULT_FOLDERS)):
         if any(names(entry, test.nodeid) for entry in entries):
             return part
-    return "faults" if test.get_closest_marker("faults") else "main"
+    return next((part for part in ("timed", "faults") if test.get_closest_marker(part)), "main")
