@@ -52,6 +52,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [An hour's ingest in the mix](decisions/hourly-ingests.md)
 - [An HTTP port that costs nothing until it is used](decisions/http-port.md)
 - [Accounting for a job's memory](decisions/job-memory.md)
+- [Labels of levels, and a partner's own position](decisions/labels-of-levels.md)
 - [Lanes: one ingest on many nodes, committed by reference](decisions/lanes.md)
 - [The index and the scrub of a large disk](decisions/large-disks.md)
 - [Founding a federation of 1,000 nodes](decisions/large-founding.md)
@@ -71,6 +72,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A timeless dataset from many files](decisions/mosaics.md)
 - [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
+- [Which old programs may run beside this release](decisions/old-programs.md)
 - [One verdict for each file of a load](decisions/one-verdict-for-each-file.md)
 - [Refusing overload at the door](decisions/overload.md)
 - [A parent budget for all memory pools](decisions/parent-budget.md)
@@ -133,6 +135,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [The version gate, and a history that covers effects](decisions/version-gate.md)
 - [Loops, time fields and groups by value](decisions/visits.md)
 - [Promises that had been weakened](decisions/weakened-promises.md)
+- [The Python client and xarray: where to start from](decisions/xarray-track.md)
 - [Results as Zarr, recut from the job's chunks](decisions/zarr-over-http.md)
 
 ## Measurements
@@ -655,15 +658,23 @@ How each bug showed, what caused it, and how it was fixed.
 - [B873: a dataset that 0.2.0 made from one level of an export refused its next steps](bugs/b873-picked-level-of-0-2.md)
 - [B874: a saved count could not be refreshed by its own job](bugs/b874-refresh-by-own-job.md)
 - [B893: a voter whose disk had filled was held to entries that its log lacked](bugs/b893-acknowledged-past-a-failed-log.md)
+- [B904 and B907: longitudes past 180, and rings round a pole](bugs/b904-b907-longitudes.md)
+- [B915: a leader counted a copy that it lacked](bugs/b915-leader-counted-a-copy-it-lacked.md)
+- [B916 (K15): a rebuilt first node founded a second catalog](bugs/b916-founding-once.md)
+- [B917: a federation that had grown called itself safe, and lost an ingest with one site](bugs/b917-grown-federation.md)
 - [B95: rebooted voters waited for a name that could never answer](bugs/b95-unused-name-awaited.md)
 - [B96: a restored machine that led alone stopped the nodes with the true history](bugs/b96-fork-stops-sound-nodes.md)
+- [Bounds in space, and the day that noleap lacks](bugs/bounds-and-noleap.md)
+- [A busy piece index was taken for a failed one](bugs/busy-index-taken-for-failed.md)
 - [Four corners in which the catalog needed an operator](bugs/catalog-corners.md)
+- [The console's pointer on a skewed grid, and the cell at a pole](bugs/console-pointer-and-pole.md)
 - [A deaf site held up elections](bugs/deaf-voters.md)
 - [What used up a drain's two seconds](bugs/drain-timeout.md)
 - [The changes and fixes up to `517434b7`, with their bug numbers](bugs/fixes-by-number.md)
 - [Sound NetCDF-4 files that were called damaged](bugs/hdf5-attributes.md)
 - [K9: a failed first save left a dataset that answered with no cells](bugs/k9-failed-first-save.md)
 - [Leads on recovery that led to no fix](bugs/leads-on-recovery.md)
+- [Marks, repeats and the edges of maps](bugs/marks-repeats-and-map-edges.md)
 - [Values, units and positions that were misread](bugs/meanings.md)
 - [Old versions forgot the job that saved them](bugs/old-versions-forgot-their-saves.md)
 - [An attempt to get two answers from one full name](bugs/one-name-one-answer.md)

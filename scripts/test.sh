@@ -121,14 +121,10 @@ test_main() {
 
 test_faults() {
     build_all
-    step "the last release's build" build_last_release
+    step "the last release's build" bash scripts/last-release.sh
     # There are eight cores for each, and nothing else runs.
     shares_a_worker=32 step "Tests with bounds on time" run_scheduled -m '' --part timed
     step "Fault tests" run_scheduled -m '' --part faults
-}
-
-build_last_release() {
-    [[ ! -f scripts/last-release.sh ]] || bash scripts/last-release.sh
 }
 
 # The checks for every edit. None starts a federation or needs the launcher's build, so Python runs beside Java.

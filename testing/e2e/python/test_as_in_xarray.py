@@ -221,3 +221,21 @@ def test_a_mask_is_still_the_jobs_where(store):
     assert job["compute"] == {"clear_rain": "mean(globe.pr)", "samples": "count(globe.pr)"}
     for groups in clear, clear.resample(time="YS"):
         assert groups.sum().to_job()["where"] == "america.pr == 0"
+
+
+def test_a_noleap_year_has_365_days(store):
+    days = xr.date_range("2004-02-19", periods=20, calendar="noleap").delete(15)
+    store.ingest("noleap", plain := grid(1, ["v"], [0, 1], [0, 1], time=days), create=True)
+    for formula in (
+        "x.groupby('time.dayofyear').sum()",
+        "(x.groupby('time.dayofyear') - x.groupby('time.dayofyear').max() / 2).sum('time')",
+        "(x * x.time.dt.dayofyear).sum('time')",
+        "x.resample(time='1D').count()",
+        "x.resample(time='1D').max().isnull().sum()",
+        "x.sel(time=slice('2004', None)).resample(time='3D').sum()",
+        "x.sel(time='2004-03-02').max('lat')",
+    ):
+        wanted = value_of(formula, plain.v)
+        if "time" in wanted.dims:
+            wanted["time"] = pd.to_datetime(wanted.time.dt.strftime("%Y-%m-%d").values)
+        assert_same(value_of(formula, store["noleap"].v).compute(), wanted)

@@ -79,9 +79,9 @@ final class JobBinder {
         List<Join> joins = new ArrayList<>();
         spec.get("join")
                 .members()
-                .forEach((alias, field) ->
-                        joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)), stamps)
-                                .read(alias, formulas.layersAndCoordinatesOf(joins.size()), exchanging.contains(alias))));
+                .forEach((alias, field) -> joins.add(new JoinReader(
+                                field, driver, requireNonNull(aliases.get(alias)), stamps)
+                        .read(alias, formulas.layersAndCoordinatesOf(joins.size()), exchanging.contains(alias))));
 
         Optional<Dataset> grid = spec.get("group")
                 .get("grid")
