@@ -114,7 +114,7 @@ class Positions:
         offsets = np.sort((_axis(bounds.fillna(0)) - _axis(axis)[:, None] + HALF_TURN) % TURN - HALF_TURN)
         lower, upper = offsets.T
         if bounds.isnull().any() or ((lower == upper) | (lower > 0) | (upper < 0)).any():
-            self.stray_bounds = name
+            self.stray_bounds = str(name)
             return []
         return [int(offset) for offset in offsets.flat]
 
