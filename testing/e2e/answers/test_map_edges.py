@@ -30,7 +30,7 @@ MAPS = [
         "cea +lat_ts=30",
         "ortho +lat_0=40 +lon_0=10",
     )
-] + ["EPSG:8857", "ESRI:54030", "ESRI:54012", "EPSG:3857"]
+] + [f"+proj=lcc +lat_1=0 +lat_2=30 +lat_0=23 {WGS84}", "EPSG:8857", "ESRI:54030", "ESRI:54012", "EPSG:3857"]
 
 
 @pytest.fixture(scope="module")

@@ -181,17 +181,11 @@ def test_a_calendar_is_known_however_it_is_spelt(mirror, tmp_path):
 
 
 def test_odd_times_and_positions_are_refused(tmp_path):
-    metres = {"lat": {"units": "m", "standard_name": "projection_y_coordinate"}}
-    metres |= {"lon": {"units": "m", "standard_name": "projection_x_coordinate"}, "v": {"grid_mapping": "crs"}}
-    conic = {"grid_mapping_name": "lambert_conformal_conic", "standard_parallel": [0.0, 30.0]}
-    conic |= {"longitude_of_central_meridian": 0.0, "latitude_of_projection_origin": 23.0}
-    conic |= {"semi_major_axis": 6378137.0, "inverse_flattening": 298.257223563}
     paris = {"grid_mapping_name": "latitude_longitude", "longitude_of_prime_meridian": 2.337}
     cases = {
         "month_lengths": ({"time": {"calendar": None, "month_lengths": np.int32([30] * 12)}}, "month_lengths"),
         "spaces": ({"time": {"units": "days since 2019 07 02"}}, "not a unit and a date"),
         "ordinal": ({"time": {"units": "days since 2019-100"}}, "not a unit and a date"),
-        "equator": (metres | {"crs": conic}, "the equator"),
         "paris": ({"crs": paris, "v": {"grid_mapping": "crs"}}, "longitude_of_prime_meridian"),
         "all_west": ({"lon": {"units": "degrees", "long_name": "longitude, 0 to 360 degrees west"}}, "Change its sign"),
         "thousandths": ({"lat": {"units": "1E-003 degrees", "standard_name": "latitude"}}, "1E-003 degrees"),

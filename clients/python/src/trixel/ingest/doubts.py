@@ -218,7 +218,9 @@ class Doubts:
             time = self._data[self._positions.time]
             begins_late = time.size > 1 and (time.dt.day == 1).all() and time.dt.month[:2].values.tolist() == [2, 3]
             has_sign = begins_late or self._products.have("stamps-ends") or says(_title(time), "end|ending")
-            has_bounds = any(_are_bounds_that_end_at(each, time.variable) for each in self._data.variables.values())
+            arrays = self._data.variables
+            linked = {str(each.attrs.get("bounds", each.encoding.get("bounds"))) for each in arrays.values()}
+            has_bounds = any(_are_bounds_that_end_at(arrays[name], time.variable) for name in arrays.keys() - linked)
             if has_bounds or (has_sign and variables.lie_on_edges(self._positions)):
                 yield f"'{array.name}' may be stamped at its end, and stamps= does not say"
 

@@ -114,7 +114,10 @@ record EndStamps(
             return Optional.empty();
         }
         for (FileArray array : directory.all()) {
-            if (FileIngestUnits.hasShapeOfBounds(array, time) && array.holdsNumbers() && endsAtStamps(array, time)) {
+            if (FileIngestUnits.hasShapeOfBounds(array, time)
+                    && array.holdsNumbers()
+                    && !directory.isReferredTo(array)
+                    && endsAtStamps(array, time)) {
                 return Optional.of("%s looks like bounds that end at its stamps, but its time does not name them"
                         .formatted(array.path()));
             }
