@@ -76,6 +76,7 @@ final class ClusterSetup {
                     .write(folder.configFile(name));
             nodes.add(listing(folder, member).withHttpPort(httpPort));
         }
+        folder.bootstrapPermit(federation).grant();
         publish(folder, new ClusterFolder.Settings(spec, federation), new ClusterState(nodes, 0));
     }
 
