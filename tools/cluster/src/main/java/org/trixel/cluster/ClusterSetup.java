@@ -76,6 +76,8 @@ final class ClusterSetup {
                     .write(folder.configFile(name));
             nodes.add(listing(folder, member).withHttpPort(httpPort));
         }
+        // The nodes may be started by other means than ClusterProcesses, as in the training run.
+        folder.bootstrapPermit(federation).grant();
         publish(folder, new ClusterFolder.Settings(spec, federation), new ClusterState(nodes, 0));
     }
 

@@ -2,6 +2,7 @@ package org.trixel.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.link.WanSpec;
 import org.trixel.cluster.process.Await;
+import org.trixel.node.Node;
 import org.trixel.protocol.rpc.TaskGroup;
 
 /** Real processes. */
@@ -29,6 +31,17 @@ class LocalClusterTest {
     @AfterEach
     void stop() {
         LocalCluster.find(dir).ifPresent(LocalCluster::down);
+    }
+
+    /** As in the launcher's training run, whose failure would only make everything start slowly. */
+    @Test
+    void aPreparedClusterIsFoundedWhoeverStartsItsNodes() throws IOException {
+        LocalCluster cluster = LocalCluster.prepare(dir, ClusterSpec.of(1, 1));
+        try (var _ = Node.start(cluster.configOf(cluster.nodes().getFirst()));
+                TrixelClient client = cluster.client(cluster.nodes(), TIMEOUT)) {
+            assertThat(Await.until(TIMEOUT, () -> client.status().getCatalogAvailable()))
+                    .isTrue();
+        }
     }
 
     @Test
