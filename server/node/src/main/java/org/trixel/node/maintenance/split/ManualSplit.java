@@ -122,9 +122,9 @@ public final class ManualSplit {
             } else if (begun.contains(tile) && hasNoSplit(tile)) {
                 throw new TrixelException(
                         ErrorCode.DATA_UNAVAILABLE,
-                        "The split of %s was cancelled, and the tile is as it was. Either nodes were down or full (see"
-                                + " `trixel status`), or a child's piece would be over %d MiB (see the holders' logs):"
-                                + " then split it in another way.",
+                        "The split of %s was cancelled, and the tile is as it was. Either nodes were down or full, or the"
+                                + " tile has yet to move after a growth (see `trixel status`), or a child's piece would be"
+                                + " over %d MiB (see the holders' logs): then split it in another way.",
                         tile,
                         DerivedPiece.MAX_BYTES >> 20);
             }
