@@ -122,8 +122,11 @@ final class FakeLeader implements AutoCloseable {
 
     /** A folder in the place of a file makes writes fail, also for root. Returns that folder. */
     Path failWritesOfTheTerm() throws IOException {
-        return Files.createDirectory(
-                nodes.folder("raft").resolve(group.toString()).resolve("current/raft-meta.tmp"));
+        return Files.createDirectory(logFile("raft-meta.tmp"));
+    }
+
+    Path logFile(String name) {
+        return nodes.folder("raft").resolve(group.toString()).resolve("current").resolve(name);
     }
 
     /** To the voter's Raft port, with the certificate of a node of this name. */
@@ -159,6 +162,13 @@ final class FakeLeader implements AutoCloseable {
     /** As a leader whose log begins with the first of them, so that it cannot name the one before. */
     CompletableFuture<AppendEntriesReplyProto> appendAfterPurge(long first, long last) {
         return send(entries(first, last, TERM, 0).clearPreviousLog());
+    }
+
+    /** As a leader whose entry before them is of an earlier term. */
+    CompletableFuture<AppendEntriesReplyProto> appendAfter(long previousTerm, long first, long last) {
+        AppendEntriesRequestProto.Builder request = entries(first, last, TERM, 0);
+        request.getPreviousLogBuilder().setTerm(previousTerm);
+        return send(request);
     }
 
     private AppendEntriesRequestProto.Builder entries(long first, long last, long term, int bytes) {
@@ -220,6 +230,15 @@ final class FakeLeader implements AutoCloseable {
 
     /** Says where the leader's log begins, and repeats that while the voter is installing a snapshot. */
     InstallSnapshotReplyProto askToInstallSnapshot(long firstInLog) throws InterruptedException {
+        AtomicReference<InstallSnapshotReplyProto> latest = new AtomicReference<>();
+        TestFederation.await("the installation has ended", () -> {
+            latest.set(sayWhereTheLogBegins(firstInLog));
+            return requireNonNull(latest.get()).getResult() != InstallSnapshotResult.IN_PROGRESS;
+        });
+        return requireNonNull(latest.get());
+    }
+
+    InstallSnapshotReplyProto sayWhereTheLogBegins(long firstInLog) {
         InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
                 .setServerRequest(from(LEADER))
                 .setLeaderTerm(TERM);
@@ -227,16 +246,11 @@ final class FakeLeader implements AutoCloseable {
                 .getFirstAvailableTermIndexBuilder()
                 .setTerm(TERM)
                 .setIndex(firstInLog);
-        AtomicReference<InstallSnapshotReplyProto> latest = new AtomicReference<>();
-        TestFederation.await("the installation has ended", () -> {
-            Reply<InstallSnapshotReplyProto> reply = new Reply<>();
-            RaftServerProtocolServiceGrpc.newStub(channelOf(LEADER.node()))
-                    .installSnapshot(reply)
-                    .onNext(request.build());
-            latest.set(reply.join());
-            return requireNonNull(latest.get()).getResult() != InstallSnapshotResult.IN_PROGRESS;
-        });
-        return requireNonNull(latest.get());
+        Reply<InstallSnapshotReplyProto> reply = new Reply<>();
+        RaftServerProtocolServiceGrpc.newStub(channelOf(LEADER.node()))
+                .installSnapshot(reply)
+                .onNext(request.build());
+        return reply.join();
     }
 
     /** The late notice of a deposed leader, which knows of no seat but its own. Returns the seats that the voter then has. */
@@ -302,6 +316,10 @@ final class FakeLeader implements AutoCloseable {
                 .addService(service)
                 .build()
                 .start();
+    }
+
+    RaftVoter voter() {
+        return voter;
     }
 
     boolean isFollowed() {

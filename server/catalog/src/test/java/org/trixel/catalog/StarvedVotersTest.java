@@ -80,6 +80,30 @@ class StarvedVotersTest {
         }
     }
 
+    /** As above, but until another leads. */
+    @Test
+    void starvedVotersElectAnotherBeforeTheirTimersFire() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            Duration quickest = TIMEOUT;
+            for (int round = 0; round < 5 && quickest.toMillis() >= 2500; round++) {
+                each(nodes.names(), nodes::awaitSeated);
+                nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
+                Thread.sleep(2000);
+                String leader = nodes.leaderKnownTo("a1");
+                List<RatisCatalog> survivors =
+                        nodes.allBut(leader).stream().map(nodes::catalog).toList();
+                survivors.getFirst().sync(TIMEOUT);
+                Stopwatch silence = new Stopwatch();
+                nodes.stop(leader);
+                await("another leads", () -> survivors.stream().anyMatch(Catalog::leads));
+                quickest = Comparators.min(quickest, silence.elapsed());
+                nodes.start(leader);
+            }
+            assertThat(quickest.toMillis()).isLessThan(2500);
+        }
+    }
+
     @Test
     void aStarvedLeaderSendsAVoterOneAppendAtATime() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {

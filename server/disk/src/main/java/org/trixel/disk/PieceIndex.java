@@ -21,6 +21,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -170,7 +171,7 @@ final class PieceIndex implements AutoCloseable {
         });
     }
 
-    /** Starts to flush the index without waiting, which shortens the next recovery. */
+    /** Starts to flush the index without waiting, which shortens the next recovery. Does nothing if it is too busy. */
     void beginSaving() {
         flush(false);
     }
@@ -184,6 +185,11 @@ final class PieceIndex implements AutoCloseable {
         run(() -> {
             try (FlushOptions flush = new FlushOptions().setWaitForFlush(wait).setAllowWriteStall(true)) {
                 database.flush(flush);
+            } catch (RocksDBException e) {
+                // RocksDB declines to begin another flush while earlier ones hold up its writes.
+                if (wait || e.getStatus() == null || e.getStatus().getCode() != Status.Code.TryAgain) {
+                    throw e;
+                }
             }
         });
     }

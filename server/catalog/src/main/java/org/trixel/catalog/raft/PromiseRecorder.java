@@ -12,9 +12,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.raft.workarounds.FlushIndex;
 import org.trixel.catalog.raft.workarounds.LogFolderSync;
 import org.trixel.catalog.raft.workarounds.ReplyInterceptor;
-import org.trixel.catalog.raft.workarounds.TruncationWatch;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.DiskMarkRecord;
 import org.trixel.catalog.v1.VoterState;
@@ -30,7 +30,7 @@ final class PromiseRecorder implements ReplyInterceptor {
     private final DiskMarkRecord blank;
     private final RaftCheckpoint checkpoint;
     private final BooleanSupplier hasPeers;
-    private final TruncationWatch truncationWatch = new TruncationWatch(this::beforeTruncation, this::folder);
+    private final FlushIndex flushIndex = new FlushIndex(this::beforeTruncation, this::folder);
     private volatile @Nullable LogFolderSync folder;
     private volatile RaftServer.@Nullable Division division;
     private final AtomicLong truncations = new AtomicLong();
@@ -44,8 +44,8 @@ final class PromiseRecorder implements ReplyInterceptor {
         this.hasPeers = hasPeers;
     }
 
-    TruncationWatch truncationWatch() {
-        return truncationWatch;
+    FlushIndex flushIndex() {
+        return flushIndex;
     }
 
     /** Before Ratis starts. */
@@ -69,7 +69,7 @@ final class PromiseRecorder implements ReplyInterceptor {
         while (true) {
             long seen = truncations.get();
             // Not under this lock, which a truncation takes while it holds the log's.
-            TermIndex last = entryAt(lastSynced());
+            TermIndex last = entryAt(flushIndex.get());
             synchronized (this) {
                 if (seen == truncations.get()) {
                     record(last);
@@ -79,20 +79,8 @@ final class PromiseRecorder implements ReplyInterceptor {
         }
     }
 
-    /** Ratis may apply an entry before it has written it, if that replaces one that was synced. */
-    void recordApplied(TermIndex entry) {
-        if (entry.getIndex() <= lastSynced()) {
-            record(entry);
-        }
-    }
-
-    /** In this order, since Ratis has put its own index right by the time that the watch forgets a truncation. */
-    long lastSynced() {
-        return Math.min(truncationWatch.firstRemoved() - 1, log().getFlushIndex());
-    }
-
     /** @param entry is on the disk */
-    private synchronized void record(TermIndex entry) {
+    synchronized void record(TermIndex entry) {
         if (recorded != null) {
             VoterState.Builder state = recorded.getState().toBuilder();
             VoterStates.extend(state, entry);

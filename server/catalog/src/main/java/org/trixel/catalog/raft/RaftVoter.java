@@ -221,7 +221,7 @@ public final class RaftVoter implements AutoCloseable {
      * @return whether Ratis must be started again, since it will not resume an election that it has skipped
      */
     public boolean leaveFloorIfReached() {
-        VoterState log = logUpTo(stateMachine.promises().lastSynced());
+        VoterState log = logUpTo(progress().synced());
         if (!stateMachine.floor().isReachedBy(log)) {
             return false;
         }

@@ -39,7 +39,7 @@ import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.LogFolderSync;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.StorageGuard;
-import org.trixel.catalog.raft.workarounds.TruncationWatch;
+import org.trixel.catalog.raft.workarounds.FlushIndex;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.Entry;
@@ -124,8 +124,8 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     @Override
-    public TruncationWatch data() {
-        return promises.truncationWatch();
+    public FlushIndex data() {
+        return promises.flushIndex();
     }
 
     /** Ratis calls this before it listens or stands for election, so a log that has lost entries never votes. */
@@ -157,6 +157,7 @@ final class RatisStateMachine extends BaseStateMachine {
         }
         purger = new LogPurger(retention, folder);
         reinitialize();
+        data().install(division);
     }
 
     @Override
@@ -196,7 +197,7 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     private void apply(TermIndex place, Supplier<Entry> entry, long bytes) {
-        promises.recordApplied(place);
+        promises.record(place);
         replica.apply(entry.get());
         updateLastAppliedTermIndex(place.getTerm(), place.getIndex());
         purgeIfDue(bytes);
@@ -265,7 +266,7 @@ final class RatisStateMachine extends BaseStateMachine {
         CompletableFuture<TermIndex> installed = new CompletableFuture<>();
         Thread.startVirtualThread(() -> {
             try {
-                truncated.join();
+                awaitTruncation(truncated);
                 awaitCopy(firstInLog.getIndex());
                 Head durable = replica.sync();
                 checkpoint.advanceTo(TermIndex.valueOf(durable.getTerm(), durable.getIndex()));
@@ -277,6 +278,15 @@ final class RatisStateMachine extends BaseStateMachine {
             }
         });
         return installed;
+    }
+
+    /** Ratis reports some failures as successes, and none as a failure of the log. Its files are then read anew. */
+    private void awaitTruncation(CompletableFuture<Long> truncated) {
+        var _ = truncated.exceptionally(_ -> RaftLog.INVALID_LOG_INDEX).join();
+        if (data().isTruncating()) {
+            logFailed = true;
+            throw new IllegalStateException("The log could not be truncated");
+        }
     }
 
     /**

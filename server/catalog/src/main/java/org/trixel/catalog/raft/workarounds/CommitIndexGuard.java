@@ -7,20 +7,17 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
  * with no previous entry proves a match only for the entries in it, but Ratis counts one more. So a heartbeat would
  * commit whatever first entry a deposed leader had left, which could then never be replaced. The guard lowers the
  * commit index of such a request to its last entry.
- *
- * <p>Nor may a voter commit an entry that replaces a synced one, and is not synced itself. Peers take its commit index for what its disk holds.
  */
-public record CommitIndexGuard(TruncationWatch truncations) implements RequestInterceptor {
+public final class CommitIndexGuard implements RequestInterceptor {
     @Override
     public Object beforeServing(Object request) {
         return request instanceof AppendEntriesRequestProto append ? guarded(append) : request;
     }
 
-    private AppendEntriesRequestProto guarded(AppendEntriesRequestProto append) {
+    private static AppendEntriesRequestProto guarded(AppendEntriesRequestProto append) {
         long compared = append.hasPreviousLog() ? Long.MAX_VALUE : append.getEntriesCount() - 1;
-        long limit = Math.min(compared, truncations.firstRemoved() - 1);
-        return append.getLeaderCommit() <= limit
+        return append.getLeaderCommit() <= compared
                 ? append
-                : append.toBuilder().setLeaderCommit(limit).build();
+                : append.toBuilder().setLeaderCommit(compared).build();
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.Timestamp;
 
 /**
  * Does at once what a follower's election timer would do later, which Ratis offers no way to wake. Raft is safe whenever
@@ -12,13 +13,15 @@ import org.apache.ratis.util.LifeCycle;
 public final class EarlyElections {
     private EarlyElections() {}
 
-    /** Since a follower last heard from a leader, or granted a vote. Zero in any other role. */
+    /**
+     * Since a follower last heard from a leader, or granted a vote. Zero in any other role. It is read from the timer,
+     * since Ratis reports zero whenever it knows no leader.
+     */
     public static Duration silence(RaftServer.Division division) {
-        return Duration.ofMillis(division.getInfo()
-                .getRoleInfoProto()
-                .getFollowerInfo()
-                .getLeaderInfo()
-                .getLastRpcElapsedTimeMs());
+        return RatisInternals.roleState(division, "followerState")
+                .map(timer -> (Timestamp) RatisInternals.get(timer, "lastRpcTime"))
+                .map(heard -> Duration.ofMillis(heard.elapsedTimeMs()))
+                .orElse(Duration.ZERO);
     }
 
     /** From now on it grants pre-votes, until it next hears from a leader. Does nothing if it has heard lately. */

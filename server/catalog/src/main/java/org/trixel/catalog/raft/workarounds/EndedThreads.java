@@ -1,14 +1,11 @@
 package org.trixel.catalog.raft.workarounds;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.util.Timestamp;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -63,21 +60,14 @@ public final class EndedThreads {
 
     /** A timer also waits for ever if an append has failed half way. A voter that has yet to get its seat has none. */
     private boolean timerIsOverdue() {
-        boolean overdue = stateOf("followerState")
-                .map(timer -> (Timestamp) RatisInternals.get(timer, "lastRpcTime"))
-                .filter(heard -> heard.elapsedTimeMs() > health.stretch(OVERDUE).toMillis())
-                .isPresent();
+        boolean overdue = EarlyElections.silence(division).compareTo(health.stretch(OVERDUE)) > 0;
         checksOverdue = overdue ? checksOverdue + 1 : 0;
         return checksOverdue >= MAX_CHECKS_OVERDUE * health.factor();
     }
 
     private boolean runs(String state, String thread) {
-        return stateOf(state)
+        return RatisInternals.roleState(division, state)
                 .filter(owner -> ((Thread) RatisInternals.get(owner, thread)).isAlive())
                 .isPresent();
-    }
-
-    private Optional<Object> stateOf(String name) {
-        return Optional.ofNullable(((AtomicReference<?>) RatisInternals.get(role, name)).get());
     }
 }

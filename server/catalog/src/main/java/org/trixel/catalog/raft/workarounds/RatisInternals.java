@@ -7,7 +7,10 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
 /** Reflection on what Ratis keeps private. A member that an upgrade has renamed gives a {@link LinkageError}. */
@@ -21,6 +24,11 @@ final class RatisInternals {
         } catch (ReflectiveOperationException e) {
             throw missing(name, e);
         }
+    }
+
+    /** What Ratis keeps for one role, such as a follower's timer. Empty in the other roles. */
+    static Optional<Object> roleState(RaftServer.Division division, String name) {
+        return Optional.ofNullable(((AtomicReference<?>) get(get(division, "role"), name)).get());
     }
 
     static void set(Object owner, String name, Object value) {

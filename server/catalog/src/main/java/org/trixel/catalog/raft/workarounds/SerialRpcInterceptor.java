@@ -29,12 +29,12 @@ public final class SerialRpcInterceptor implements ServerInterceptor {
 
     private final Lock turn = new ReentrantLock(true);
     private final Supplier<Optional<RaftLog>> log;
-    private final TruncationWatch truncations;
+    private final FlushIndex flushIndex;
 
     /** @param log empty unless Ratis has it open */
-    public SerialRpcInterceptor(Supplier<Optional<RaftLog>> log, TruncationWatch truncations) {
+    public SerialRpcInterceptor(Supplier<Optional<RaftLog>> log, FlushIndex flushIndex) {
         this.log = log;
-        this.truncations = truncations;
+        this.flushIndex = flushIndex;
     }
 
     @Override
@@ -76,7 +76,7 @@ public final class SerialRpcInterceptor implements ServerInterceptor {
             return true;
         }
         long start = System.nanoTime();
-        while (truncations.hasUnsyncedReplacements(last.getIndex()) || open.getFlushIndex() < last.getIndex()) {
+        while (flushIndex.get() < last.getIndex()) {
             if (System.nanoTime() - start > SYNC_TIMEOUT.toNanos()) {
                 return false;
             }
@@ -88,9 +88,10 @@ public final class SerialRpcInterceptor implements ServerInterceptor {
     private boolean needsSync(Object message, long lastInLog) {
         return switch (message) {
             // Ratis acknowledges at once the entries that it is sent again, even if they are not on the disk yet.
+            // And after a truncation that fails, it may write later entries past a gap.
             case AppendEntriesRequestProto append
             when append.getEntriesCount() > 0 ->
-                append.getEntries(0).getIndex() <= lastInLog || truncations.hasUnsyncedReplacements(lastInLog);
+                append.getEntries(0).getIndex() <= lastInLog || flushIndex.isTruncating();
             // To install a snapshot, it drops the writes that are still queued.
             case InstallSnapshotRequestProto _ -> true;
             default -> false;

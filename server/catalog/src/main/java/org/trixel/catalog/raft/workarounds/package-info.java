@@ -12,10 +12,14 @@
  *       acknowledges entries that it is sent again before they are synced, and drops queued writes to install a
  *       snapshot. Shown by {@code RacingAppendsTest}. Recheck that an append still enters the log on the thread that
  *       received it, and that a vote is still served in {@code onHalfClose}.
- *   <li>{@link TruncationWatch}. Ratis does not lower its synced index when it truncates the log, so it acknowledges
- *       the replacing entries before they are on disk. Shown by
- *       {@code RacingAppendsTest.entriesThatReplaceOthersAreNotAcknowledgedBeforeTheyAreSynced}. Recheck that Ratis
- *       calls {@code DataApi.truncate} as it queues a truncation, and {@code DataApi.flush} as it begins a sync.
+ *   <li>{@link FlushIndex}. Ratis lowers its flush index only when a truncation has succeeded, so it acknowledges and
+ *       commits the replacing entries before they are on disk, and counts them if it is elected. Shown by
+ *       {@code UnwrittenEntriesTest} and {@code RacingAppendsTest}. Recheck that Ratis calls {@code DataApi.truncate} as
+ *       it queues a truncation and {@code DataApi.flush} as it begins a sync, every use of {@code flushIndex} and
+ *       {@code writeTasks} in {@code SegmentedRaftLogWorker}, and what {@code ServerState.initialize} does last.
+ *   <li>{@link ReportedCommits}. A follower reports a commit index that its disk has not reached. Shown by
+ *       {@code UnwrittenEntriesTest.aReplyReportsAsCommittedOnlyWhatIsOnTheDisk}. Recheck where else a leader learns of
+ *       a follower's commit index.
  *   <li>{@link LogFolderSync}. Ratis never syncs the folder in which it creates and renames files. This was seen with
  *       strace, and no test singles it out. Recheck that it waits for {@code DataApi.flush} before it acknowledges entries.
  *   <li>{@link CommitIndexGuard}. Ratis takes an append without a previous entry for one that follows entry 0, so a
@@ -47,7 +51,7 @@
  *       one that was started again. Shown by {@code SeatChangesTest.theLeaderIsLostHalfWayThroughADrain}. Recheck that
  *       a leader stops sending to a retiring voter before it logs the configuration without it.
  *   <li>{@link EarlyElections}. A follower's election timer cannot be woken. Shown by
- *       {@code StarvedVotersTest.starvedVotersGiveUpADeadLeaderOnASecondOpinion}. Recheck what {@code FollowerState} does
+ *       {@code StarvedVotersTest.starvedVotersElectAnotherBeforeTheirTimersFire}. Recheck what {@code FollowerState} does
  *       when its timer fires, and that a voter without a leader grants pre-votes.
  *   <li>{@link EmptyLogVotes}. A candidate that has committed anything discards the vote of an empty log. Shown by
  *       {@code BootstrapTest.aFirstVoterThatNeverGotAnEntryHelpsToElect}. Recheck {@code LeaderElection.nonEmptyLog}.
@@ -92,7 +96,7 @@
  *
  * <p>{@link VotesAcrossChanges} and {@link JointElections} reach more private members, through {@link RatisInternals}.
  * {@code SeatChangesTest} uses every one. So does {@code EndedThreadsTest}, of those that {@link EndedThreads} and
- * {@link RestartedAppenders} reach.
+ * {@link RestartedAppenders} reach, and {@code UnwrittenEntriesTest} of those of {@link FlushIndex}.
  *
  * <h2>Workarounds in other packages</h2>
  *

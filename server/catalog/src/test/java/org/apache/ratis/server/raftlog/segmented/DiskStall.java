@@ -6,6 +6,7 @@ import org.apache.ratis.util.DataBlockingQueue;
 /** Holds up the thread that writes a Raft log, until it is closed. Only this package can give that thread a task. */
 public final class DiskStall extends SegmentedRaftLog.Task implements AutoCloseable {
     private final DataBlockingQueue<SegmentedRaftLog.Task> tasks;
+    private final CompletableFuture<Boolean> begun = new CompletableFuture<>();
     private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
     /** @param tasks the queue that Ratis shows to a hook as the thread starts */
@@ -19,8 +20,14 @@ public final class DiskStall extends SegmentedRaftLog.Task implements AutoClosea
         return tasks.getNumElements();
     }
 
+    /** Returns once all earlier tasks have ended. */
+    public void awaitBegun() {
+        begun.join();
+    }
+
     @Override
     void execute() {
+        begun.complete(true);
         over.join();
     }
 
