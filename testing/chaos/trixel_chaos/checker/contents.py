@@ -5,6 +5,8 @@ verdict is `cannot-tell`; and the run has broken `saved` in any case, since a ve
 that have expired are the exception: nobody can read them, so a guess that fits is all that can be asked for.
 """
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from itertools import islice
 
 from . import answers
@@ -17,9 +19,9 @@ _MAX_GUESSES = 200
 _NEED_THE_TIMELINE = ("exact", "atomic", "late-write")
 
 
-def violations(folder, commands):
-    timeline = Timeline(folder, commands)
-    of_answers = [(each, list(answers.violations(folder, [each], timeline))) for each in commands]
+def violations(folder, commands, processes=1):
+    timeline, judged = _judge_answers(folder, commands, processes)
+    of_answers = list(zip(commands, judged, strict=True))
     found = timeline.violations + [violation for _, violations in of_answers for violation in violations]
     if not (timeline.hidden and (blame := list(_blame(found)))):
         return found
@@ -30,6 +32,29 @@ def violations(folder, commands):
             doubts = [] if guesses.keys() <= expired else [_cannot_tell(each, guesses) for each in blame]
             return [each for each in found if each not in blame] + doubts
     return found
+
+
+def _judge_answers(folder, commands, processes):
+    """The timeline, and each command's violations.
+
+    Every process replays the writes for itself, since the reference's calendars do not survive pickling.
+    """
+    judged = [None] * len(commands)
+    with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
+        others = {first: pool.submit(_judge_share, folder, commands, first, processes) for first in range(1, processes)}
+        timeline = Timeline(folder, commands)
+        judged[::processes] = _judge(commands[::processes], timeline)
+        for first, share in others.items():
+            judged[first::processes] = share.result()
+    return timeline, judged
+
+
+def _judge_share(folder, commands, first, step):
+    return _judge(commands[first::step], Timeline(folder, commands))
+
+
+def _judge(commands, timeline):
+    return [list(answers.violations(timeline.folder, [each], timeline)) for each in commands]
 
 
 def _blame(violations):

@@ -7,8 +7,20 @@ from types import EllipsisType
 from typing import TypeAlias
 
 from trixel.errors import bad_job
-from trixel.query.expression import Aggregate, Expression, Text, all_levels, call, rewrite
-from trixel.query.frames import MAP, Cells, Classes, Cycle, Degrees, Grid, Reduction, Space, Stage, public_name
+from trixel.query.expression import OR_ZERO, Aggregate, Call, Expression, Text, all_levels, call, rewrite
+from trixel.query.frames import (
+    MAP,
+    NOLEAP_DAYS,
+    Cells,
+    Classes,
+    Cycle,
+    Degrees,
+    Grid,
+    Reduction,
+    Space,
+    Stage,
+    public_name,
+)
 from trixel.query.model import Pooling, Query
 from trixel.query.selection import check_dimensions
 
@@ -57,11 +69,14 @@ def pooling_of(cells: Cells, operands: Sequence[Query], keys: Keys | None, dim: 
             raise bad_job("The entries of agg share its cells, groups and dim. Their functions cannot have their own.")
         return given
     known = [name for operand in operands for name in operand.dimensions()]
+    known += (dropped := dict(cells.dropped))
     known += map(public_name, all_levels(*(classes.of for classes in (keys or Keys()).classes)))
     check_dimensions(named or (), dict.fromkeys(known))
     if keys is None or dim is ...:
-        return Pooling(_reduction(cells, keys or Keys(), set(known if named is None else named), frozenset()), named)
-    pooled = {*(named or ()), *keys.replaced(), *(("time", *MAP) if cells.source.shape.is_swath else ())}
+        return Pooling(
+            _reduction(cells, keys or Keys(), {*(known if named is None else named), *dropped}, frozenset()), named
+        )
+    pooled = {*(named or ()), *dropped, *keys.replaced(), *(("time", *MAP) if cells.source.shape.is_swath else ())}
     return Pooling(_reduction(cells, keys, pooled, named or frozenset()), frozenset(pooled))
 
 
@@ -77,8 +92,9 @@ def _reduction(cells: Cells, keys: Keys, pooled: set[str], named: frozenset[str]
     if "time" in keys.replaced() and not shape.has_time:
         raise bad_job("These values have no time to be grouped by.")
     # A job has one grouping in time. Further cycles are classes of their time field.
-    cycles = list(keys.cycles)
-    time = keys.period or (cycles.pop(0).dimension if cycles else "step" if keeps_steps else None)
+    own = next((cycle for cycle in keys.cycles if cycle != NOLEAP_DAYS and not keys.period), None)
+    cycles = [cycle for cycle in keys.cycles if cycle is not own]
+    time = keys.period or (own.dimension if own else "step" if keeps_steps else None)
     classes = (
         *(Classes(cycle.dimension, Text(cycle.field), "values", cycle.values) for cycle in cycles),
         *keys.classes,
@@ -95,6 +111,9 @@ def reduced(pooling: Pooling, entries: Mapping[str, Expression]) -> Query:
     classed = all_levels(*(classes.of for classes in pooling.reduction.classes))
 
     def pool(node: Expression) -> Expression:
+        if isinstance(node, Call) and node.function == OR_ZERO and not pooling.reduction.is_by_time_alone:
+            # A box, region or class without values has no sum.
+            return node.arguments[0]
         if not isinstance(node, Aggregate):
             return node
         # A value is visited at each level of its classes, even if it has no such levels itself.
@@ -118,5 +137,11 @@ def as_reduction(query: Query) -> Query:
             "These values are not reduced, and cells stay on the nodes. Reduce them, as in x.mean('time')."
             " To check a grid's cells, ask for x.resample(time='step').max()."
         )
+    return in_own_dimensions(query)
+
+
+def in_own_dimensions(query: Query) -> Query:
+    """Values on cells as a reduction, in which each is a group of its own."""
+    assert isinstance(query.frame, Cells)
     entries = query.map(lambda entry: Aggregate((entry,), "max")).entries
-    return reduced(pooling_of(query.frame, [replace(query, pooling=None)], None, ()), entries)
+    return reduced(pooling_of(query.frame, [replace(query, pooling=None)], None, query.lacking()), entries)
