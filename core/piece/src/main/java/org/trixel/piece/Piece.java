@@ -3,7 +3,6 @@ package org.trixel.piece;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -22,7 +21,6 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameReader;
 
 /**
@@ -66,10 +64,6 @@ public final class Piece {
                         bytes,
                         box -> !(dataset.schema().geometry() instanceof RectilinearGrid grid)
                                 || box.extentOn(grid).overlaps(places)));
-    }
-
-    public PieceFormat format() {
-        return header.format();
     }
 
     /** False if {@link #openWithin} has left patches out. */
@@ -165,11 +159,7 @@ public final class Piece {
 
     /** One piece with the patches of several, as they are. Long blocks are copied once, straight to their places. */
     public static byte[] concatenate(List<byte[]> pieces) {
-        PieceFormat format = pieces.stream()
-                .map(bytes -> PieceHeader.formatOf(PieceBytes.of(bytes)))
-                .max(Comparator.naturalOrder())
-                .orElse(PieceFormat.V3);
-        PieceWriter writer = new PieceWriter(format);
+        PieceWriter writer = new PieceWriter();
         IdentityHashMap<byte[], ByteBuffer> placeholders = new IdentityHashMap<>();
         for (byte[] bytes : pieces) {
             PieceBytes source = PieceBytes.of(bytes);

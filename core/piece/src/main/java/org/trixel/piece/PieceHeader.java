@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.PieceFormat;
 
@@ -18,7 +17,6 @@ import org.trixel.piece.codec.PieceFormat;
  * @param bytesHeld roughly its size in the heap, with all its indexes; summed as it is read, since every scan asks
  */
 record PieceHeader(
-        PieceFormat format,
         List<PatchSteps> stepLists,
         List<PatchEntry> patches,
         boolean isWhole,
@@ -46,11 +44,6 @@ record PieceHeader(
         return out.toByteArray();
     }
 
-    static PieceFormat formatOf(PieceBytes bytes) {
-        Corruption.check(bytes.length() >= PREFIX_BYTES, "it is cut short");
-        return PieceFormat.numbered(LittleEndian.intAt(bytes.read(Integer.BYTES, Integer.BYTES), 0));
-    }
-
     static PieceHeader read(PieceBytes bytes, int maxBytes) {
         return new HeaderReader(bytes, maxBytes, _ -> true, null).read();
     }
@@ -71,6 +64,6 @@ record PieceHeader(
     }
 
     PieceHeader unmarked() {
-        return new PieceHeader(format, stepLists, patches, isWhole, false, bytesRead, bytesHeld);
+        return new PieceHeader(stepLists, patches, isWhole, false, bytesRead, bytesHeld);
     }
 }

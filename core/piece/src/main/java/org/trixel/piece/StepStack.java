@@ -7,7 +7,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
 
@@ -72,9 +71,7 @@ final class StepStack {
         List<byte[]> blocks = new ArrayList<>();
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(piece.count(
-                    block < like.shape().leadingBlocks()
-                            ? verified(first.block(block))
-                            : layer(run, block, piece.format())));
+                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block)));
         }
         return EncodedPatch.of(
                 like.isOwned(),
@@ -83,7 +80,7 @@ final class StepStack {
                 blocks);
     }
 
-    private static byte[] layer(List<Step> run, int block, PieceFormat format) {
+    private static byte[] layer(List<Step> run, int block) {
         IdentityHashMap<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
@@ -91,7 +88,7 @@ final class StepStack {
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
         return ByteAlignedCodes.toBlock(
-                        frames, run.getFirst().source().patch().shape().cells(), format)
+                        frames, run.getFirst().source().patch().shape().cells())
                 .join();
     }
 

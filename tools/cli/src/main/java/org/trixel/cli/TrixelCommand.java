@@ -26,6 +26,7 @@ import org.trixel.cli.federation.CertificateCommand;
 import org.trixel.cli.federation.ClusterCommand;
 import org.trixel.cli.federation.CompactionCommand;
 import org.trixel.cli.federation.ConfigureCommand;
+import org.trixel.cli.federation.FoundCommand;
 import org.trixel.cli.federation.HealingCommand;
 import org.trixel.cli.federation.MemberCommand;
 import org.trixel.cli.federation.NodeCommand;
@@ -88,6 +89,7 @@ final class TrixelCommand implements CommandContext {
             ClusterCommand.class,
             ConfigureCommand.class,
             NodeCommand.class,
+            FoundCommand.class,
             MemberCommand.class,
             StatusCommand.class,
             HealingCommand.class,

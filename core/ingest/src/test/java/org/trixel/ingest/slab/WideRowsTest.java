@@ -41,7 +41,6 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PointPatch;
-import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.PieceCutter;
 import org.trixel.piece.cut.ScratchSpace;
@@ -263,11 +262,6 @@ class WideRowsTest {
         @Override
         public long maxFileBytes() {
             return maxFileBytes;
-        }
-
-        @Override
-        public PieceFormat format() {
-            return PieceFormat.NEWEST;
         }
 
         @Override

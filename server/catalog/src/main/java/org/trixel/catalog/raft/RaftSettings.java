@@ -94,7 +94,7 @@ public record RaftSettings(
                         .intercept(new EmptyLogVotes())
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
-.intercept(new ReportedCommits(stateMachine::log))
+                        .intercept(new ReportedCommits(stateMachine::log))
                         .intercept(new NoticeGuard(stateMachine::division))
                         .intercept(new ConfirmedVotes.Guard(stateMachine::division))
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))

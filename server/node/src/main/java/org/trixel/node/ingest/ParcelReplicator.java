@@ -26,7 +26,6 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.PeerNetwork;
-import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -45,8 +44,8 @@ import org.trixel.protocol.v1.TilePiece;
  * returns once the receipts satisfy the copy rule for every piece. Each site gets the bytes once, through one of its
  * nodes that acts as {@link SiteRelay}.
  *
- * <p>The quorum is sloppy: if a site fails, the others are asked for a third copy, which a handoff node keeps. Pieces
- * that lack copies are sent again, with backoff, for half of the timeout; then it fails with
+ * <p>The quorum is sloppy: if a site fails, the others are asked for a third copy, which a handoff node keeps. So are
+ * all sites while a federation grows, for a tile whose holders cannot yet meet its stronger rule. Pieces that lack copies are sent again, with backoff, for half of the timeout; then it fails with
  * {@link ErrorCode#TOO_FEW_COPIES}. Thread-safe.
  */
 final class ParcelReplicator {
@@ -71,9 +70,6 @@ final class ParcelReplicator {
 
     /** As over a link of 256 kbit/s, since a parcel shares it with those that follow. */
     private static final Duration TIME_TO_CROSS_PER_KIBIBYTE = Duration.ofMillis(32);
-
-    /** Until then a relay may be of a release that does not tell of a parcel's arrival. */
-    private static final int FORMAT_WITH_ARRIVALS = 8;
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -213,6 +209,7 @@ final class ParcelReplicator {
         }
         List<Member> holders = catalog.tileMap().holders(tile);
         return holders.stream().anyMatch(holder -> failing.contains(holder.site()))
+                        || (catalog.isGrowing() && !catalog.copyRule().isMet(holders))
                 ? Math.min(nodes, MAX_COPIES_PER_SITE)
                 : (int) holders.stream()
                         .filter(holder -> holder.site().equals(site))
@@ -282,16 +279,8 @@ final class ParcelReplicator {
         }
         int kibibytes = request.getSerializedSize() >> 10;
         Duration crossing = TIME_TO_CROSS_PER_KIBIBYTE.multipliedBy(kibibytesCrossing.addAndGet(kibibytes));
-        Supplier<Receipts> call =
-                () -> network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit.plus(crossing), onCrossing);
         try {
-            if (catalog.format() >= FORMAT_WITH_ARRIVALS) {
-                return call.get();
-            }
-            // The bytes are taken to flow until the call ends, as it does at its limit or when its link is lost.
-            try (var _ = new ProgressSigns(new AtomicLong()::incrementAndGet, _ -> onCrossing.run())) {
-                return call.get();
-            }
+            return network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit.plus(crossing), onCrossing);
         } finally {
             kibibytesCrossing.addAndGet(-kibibytes);
         }
