@@ -9,6 +9,6 @@ So it would not vote, and asked for a new seat. Two other voters of five were ki
 
 **Cause.** A follower caps its commit index at its flush index. But whenever that commit index moves, Ratis's reply carries the uncapped value. The leader records it as what the voter's disk holds, and `LogFiles` later refuses a sound log.
 
-**Fix.** `ReportedCommits` caps each reply at the follower's own commit index, which [never passes its disk](b915-leader-counted-a-copy-it-lacked.md). A voter of 0.3.0 can still overstate its own log until it is upgraded.
+**Fix.** `ReportedIndices` caps each reply at the follower's own commit index, which [never passes its disk](b915-leader-counted-a-copy-it-lacked.md). A voter of 0.3.0 can still overstate its own log until it is upgraded.
 
 **Test.** `UnwrittenEntriesTest.aReplyReportsAsCommittedOnlyWhatIsOnTheDisk`. Before the fix, the voter reported entry 9 with 3 on its disk.

@@ -166,7 +166,11 @@ final class FakeLeader implements AutoCloseable {
 
     /** As a leader whose entry before them is of an earlier term. */
     CompletableFuture<AppendEntriesReplyProto> appendAfter(long previousTerm, long first, long last) {
-        AppendEntriesRequestProto.Builder request = entries(first, last, TERM, 0);
+        return appendAfter(previousTerm, first, last, TERM);
+    }
+
+    CompletableFuture<AppendEntriesReplyProto> appendAfter(long previousTerm, long first, long last, long term) {
+        AppendEntriesRequestProto.Builder request = entries(first, last, term, 0);
         request.getPreviousLogBuilder().setTerm(previousTerm);
         return send(request);
     }

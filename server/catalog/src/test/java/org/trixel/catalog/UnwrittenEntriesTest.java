@@ -1,13 +1,16 @@
 package org.trixel.catalog;
 
+import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.FakeLeader.TERM;
 import static org.trixel.catalog.TestFederation.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.server.raftlog.segmented.DiskStall;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,7 +76,7 @@ class UnwrittenEntriesTest {
         try (FakeFollower _ = new FakeFollower(leader)) {
             await("it leads", voter::leads);
         }
-        long ownTerm = voter.testimony().orElseThrow().getState().getTerm();
+        long ownTerm = term();
         try (DiskStall beforeWrite = new DiskStall(writes.join());
                 RatisHook _ = new RatisHook(RatisHook.APPENDING, seat, _ -> {
                     admitted.complete(null);
@@ -108,10 +111,91 @@ class UnwrittenEntriesTest {
         Files.createDirectory(segment);
         leader.feedReplica(8);
 
-        leader.sayWhereTheLogBegins(5);
+        beginSnapshotAt(5);
 
         await("it asks to be started again", () -> !voter.isAlive());
         assertThat(leader.lastSynced()).isEqualTo(4);
+    }
+
+    /** Once its log has failed, Ratis reports success for a write at any index that it has synced before. */
+    @Test
+    void entriesAreNotAcknowledgedInThePlaceOfOthersThatCouldNotBeRemoved() throws Exception {
+        leader.assertAcknowledged(leader.append(0, 4, TERM - 2));
+        leader.assertAcknowledged(leader.appendAfter(TERM - 2, 5, 13, TERM - 1));
+        Path segment = leader.logFile("log_inprogress_5");
+        Files.delete(segment);
+        Files.createDirectories(segment.resolve("not-empty"));
+        beginSnapshotAt(5);
+        await("it asks to be started again", () -> !voter.isAlive());
+        await(
+                "it takes appends again",
+                () -> leader.heartbeatFromTheStart(-1).join().getResult() == SUCCESS);
+
+        AppendEntriesReplyProto reply = leader.appendAfter(TERM - 2, 5, 9).join();
+
+        assertThat(leader.lastSynced()).isEqualTo(4);
+        assertThat(reply.getResult()).isNotEqualTo(SUCCESS);
+    }
+
+    @Test
+    void anAppendWhoseTruncationFailsIsNotAcknowledged() throws Exception {
+        leader.assertAcknowledged(leader.append(0, 13, TERM - 1));
+        Path segment = leader.logFile("log_inprogress_0");
+        Files.delete(segment);
+        Files.createDirectory(segment);
+
+        var replacing = leader.appendAfter(TERM - 1, 3, 20);
+
+        await("it asks to be started again", () -> !voter.isAlive());
+        assertThat(replacing
+                        .handle((reply, _) -> reply != null && reply.getResult() == SUCCESS)
+                        .getNow(false))
+                .isFalse();
+    }
+
+    /**
+     * Between checking an append and logging it, Ratis waits for the threads of the voter's former role. If the voter led
+     * by then, the append would replace entries that it had committed.
+     */
+    @Test
+    void aVoterDoesNotStandBetweenAcceptingAnAppendAndLoggingIt() throws Exception {
+        CompletableFuture<Boolean> held = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        try (FakeFollower _ = new FakeFollower(leader)) {
+            await("it leads", voter::leads);
+            long ownTerm = term();
+            try (RatisHook _ = new RatisHook(RatisHook.SENDING, seat, _ -> {
+                if (held.complete(true)) {
+                    released.join();
+                }
+            })) {
+                held.join();
+                var accepted = leader.appendAfter(ownTerm, 1, 1);
+                await("it has accepted the append", () -> term() == TERM);
+
+                voter.forgetLeader(Duration.ZERO);
+                voter.stand(Duration.ZERO);
+                Thread.sleep(1500);
+                long termMeanwhile = term();
+                released.complete(true);
+
+                assertThat(termMeanwhile).isEqualTo(TERM);
+                leader.assertAcknowledged(accepted);
+            }
+        } finally {
+            released.complete(true);
+        }
+    }
+
+    /** Ratis would answer with an error if the truncation failed before it had replied. */
+    private void beginSnapshotAt(long firstInLog) {
+        try (DiskStall _ = new DiskStall(writes.join())) {
+            leader.sayWhereTheLogBegins(firstInLog);
+        }
+    }
+
+    private long term() {
+        return voter.testimony().orElseThrow().getState().getTerm();
     }
 
     /** The leader records that index, and a log that ends before it would cost the voter its seat. */

@@ -29,7 +29,7 @@ import org.trixel.catalog.raft.workarounds.FastLogBacktracking;
 import org.trixel.catalog.raft.workarounds.HandshakeLimit;
 import org.trixel.catalog.raft.workarounds.NoticeGuard;
 import org.trixel.catalog.raft.workarounds.PreVoteCache;
-import org.trixel.catalog.raft.workarounds.ReportedCommits;
+import org.trixel.catalog.raft.workarounds.ReportedIndices;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.ShortErrors;
 import org.trixel.catalog.raft.workarounds.StorageGuard;
@@ -94,7 +94,7 @@ public record RaftSettings(
                         .intercept(new EmptyLogVotes())
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
-                        .intercept(new ReportedCommits(stateMachine::log))
+                        .intercept(new ReportedIndices(stateMachine::log))
                         .intercept(new NoticeGuard(stateMachine::division))
                         .intercept(new ConfirmedVotes.Guard(stateMachine::division))
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))

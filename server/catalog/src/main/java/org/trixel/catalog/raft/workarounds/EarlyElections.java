@@ -1,6 +1,7 @@
 package org.trixel.catalog.raft.workarounds;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
@@ -34,13 +35,25 @@ public final class EarlyElections {
         }
     }
 
-    /** Does nothing if it knows a leader, or has lately granted a vote. */
+    /** Does nothing if it knows a leader, has lately granted a vote, or is still serving an append. */
     public static void stand(RaftServer.Division division, Duration minSilence) {
         synchronized (division) {
-            if (hasHeardNothing(division, minSilence) && division.getInfo().getLeaderId() == null) {
+            if (hasHeardNothing(division, minSilence)
+                    && division.getInfo().getLeaderId() == null
+                    && !isAppending(division)) {
                 RatisInternals.call(division, "changeToCandidate", false);
             }
         }
+    }
+
+    /**
+     * The timer waits for this too. Ratis logs an append some time after accepting it, and does not check its term again.
+     * So it would replace what the voter had meanwhile committed as a leader.
+     */
+    private static boolean isAppending(RaftServer.Division division) {
+        return RatisInternals.roleState(division, "followerState")
+                .filter(timer -> ((AtomicInteger) RatisInternals.get(timer, "outstandingOp")).get() != 0)
+                .isPresent();
     }
 
     private static boolean hasHeardNothing(RaftServer.Division division, Duration minSilence) {

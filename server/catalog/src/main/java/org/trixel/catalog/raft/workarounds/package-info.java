@@ -17,8 +17,8 @@
  *       {@code UnwrittenEntriesTest} and {@code RacingAppendsTest}. Recheck that Ratis calls {@code DataApi.truncate} as
  *       it queues a truncation and {@code DataApi.flush} as it begins a sync, every use of {@code flushIndex} and
  *       {@code writeTasks} in {@code SegmentedRaftLogWorker}, and what {@code ServerState.initialize} does last.
- *   <li>{@link ReportedCommits}. A follower reports a commit index that its disk has not reached. Shown by
- *       {@code UnwrittenEntriesTest.aReplyReportsAsCommittedOnlyWhatIsOnTheDisk}. Recheck where else a leader learns of
+ *   <li>{@link ReportedIndices}. A follower reports a commit index that its disk has not reached, and acknowledges
+ *       entries that a failed log has skipped. Shown by {@code UnwrittenEntriesTest}. Recheck where else a leader learns of
  *       a follower's commit index.
  *   <li>{@link LogFolderSync}. Ratis never syncs the folder in which it creates and renames files. This was seen with
  *       strace, and no test singles it out. Recheck that it waits for {@code DataApi.flush} before it acknowledges entries.
@@ -51,8 +51,8 @@
  *       one that was started again. Shown by {@code SeatChangesTest.theLeaderIsLostHalfWayThroughADrain}. Recheck that
  *       a leader stops sending to a retiring voter before it logs the configuration without it.
  *   <li>{@link EarlyElections}. A follower's election timer cannot be woken. Shown by
- *       {@code StarvedVotersTest.starvedVotersElectAnotherBeforeTheirTimersFire}. Recheck what {@code FollowerState} does
- *       when its timer fires, and that a voter without a leader grants pre-votes.
+ *       {@code StarvedVotersTest.starvedVotersElectAnotherBeforeTheirTimersFire}. Recheck what {@code FollowerState} checks
+ *       and does when its timer fires, and that a voter without a leader grants pre-votes.
  *   <li>{@link EmptyLogVotes}. A candidate that has committed anything discards the vote of an empty log. Shown by
  *       {@code BootstrapTest.aFirstVoterThatNeverGotAnEntryHelpsToElect}. Recheck {@code LeaderElection.nonEmptyLog}.
  *   <li>{@link EndedThreads}. Ratis stays alive when an error ends its election, its timer, its leader's thread or the
