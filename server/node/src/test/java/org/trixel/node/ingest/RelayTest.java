@@ -57,13 +57,9 @@ class RelayTest {
 
     private final FakeNetwork network = new FakeNetwork();
     private final AtomicInteger farRelays = new AtomicInteger();
-    private int format = 8;
 
     @Test
-    void beforeAnUpgradeIsFinalAParcelOnItsWayCountsAsProgress() {
-        format = 7;
-        assertThat(showsProgressWithin(Duration.ofSeconds(20))).isTrue();
-        format = 8;
+    void aSilentRelayShowsNoProgress() {
         assertThat(showsProgressWithin(Duration.ofMillis(1500))).isFalse();
     }
 
@@ -246,7 +242,6 @@ class RelayTest {
                 new Federation(Stream.concat(Stream.of(A1), others).toList(), Tiling.DEFAULT);
         TileMap map = TileMap.of(federation);
         return Reflection.newProxy(CatalogView.class, (_, method, _) -> switch (method.getName()) {
-            case "format" -> format;
             case "tileMap" -> map;
             case "copyRule" -> CopyRule.of(federation);
             default -> federation;
