@@ -17,10 +17,21 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 final class FakeFollower extends RaftServerProtocolServiceImplBase implements AutoCloseable {
     private final AtomicLong acknowledged = new AtomicLong(-1);
     private final AtomicInteger heartbeats = new AtomicInteger();
+    private final AtomicInteger votesToIgnore;
     private final Server server;
 
     FakeFollower(FakeLeader beside) throws IOException {
+        this(beside, 0);
+    }
+
+    /** @param ignored how many requests for its vote it leaves unanswered at first */
+    FakeFollower(FakeLeader beside, int ignored) throws IOException {
+        votesToIgnore = new AtomicInteger(ignored);
         server = beside.listenAsRival(this);
+    }
+
+    void awaitIgnored() throws InterruptedException {
+        TestFederation.await("it is asked for its vote", () -> votesToIgnore.get() <= 0);
     }
 
     /** Returns once the leader has had a heartbeat's time to count this copy of the entry. */
@@ -32,6 +43,9 @@ final class FakeFollower extends RaftServerProtocolServiceImplBase implements Au
 
     @Override
     public void requestVote(RequestVoteRequestProto request, StreamObserver<RequestVoteReplyProto> reply) {
+        if (votesToIgnore.getAndDecrement() > 0) {
+            return;
+        }
         reply.onNext(RequestVoteReplyProto.newBuilder()
                 .setServerReply(success(request.getServerRequest()))
                 .setTerm(request.getCandidateTerm())

@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.trixel.catalog.raft.LogSegmentFile.Extent;
 
 /**
@@ -27,11 +29,18 @@ final class LogFiles {
     /**
      * Changes nothing unless all the log could be read, and is sound.
      *
+     * @param place of the checkpoint, with an index of -1 if there is none
      * @param acknowledged the index up to which this seat is known to have held the log
      * @throws Damage if the log is corrupt, or has lost entries that were acknowledged
      */
-    static void prepare(Path folder, long checkpoint, long acknowledged) throws IOException {
-        List<Extent> all = read(LogSegmentFile.in(folder), checkpoint, _ -> {});
+    static void prepare(Path folder, TermIndex place, long acknowledged) throws IOException {
+        long checkpoint = place.getIndex();
+        AtomicBoolean isOverruled = new AtomicBoolean();
+        List<Extent> all = read(LogSegmentFile.in(folder), checkpoint, entry -> {
+            if (entry.getIndex() == checkpoint && entry.getTerm() != place.getTerm()) {
+                isOverruled.set(true);
+            }
+        });
         List<Extent> kept = lastUnbrokenRun(all);
         long last = kept.isEmpty() ? -1 : kept.getLast().next() - 1;
         // Ratis would start, and give up when it came to apply the first entry.
@@ -46,7 +55,9 @@ final class LogFiles {
 
         for (Extent segment : all) {
             // A crash just after copying the state leaves a log that ends before it. Ratis would fail at every append.
-            if (last >= checkpoint && kept.contains(segment)) {
+            // Or it leaves a deposed leader's entries up to the copy, which would pass for committed ones.
+            boolean isReplaced = last < checkpoint || (isOverruled.get() && segment.next() <= checkpoint + 1);
+            if (!isReplaced && kept.contains(segment)) {
                 segment.file().seal(segment);
             } else {
                 Files.delete(segment.file().path());

@@ -138,7 +138,7 @@ final class RatisStateMachine extends BaseStateMachine {
         // The disk was trusted for what an earlier reading found.
         LogFiles.prepare(
                 folder,
-                checkpoint.index(),
+                checkpoint.place().orElse(TermIndex.valueOf(0, -1)),
                 Math.max(start.acknowledged(), start.state().getLastIndex()));
         // A recovered catalog's log begins at a checkpoint. Its next entries must not have lower terms.
         // And Ratis does not try again to write a term, though it goes on to acknowledge entries of it.

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +26,7 @@ class LogFilesTest {
     @Test
     void aTornTailIsCutOffAndTheSegmentClosed() throws IOException {
         write("log_inprogress_0", Bytes.concat(entries(0, 4), HALF_AN_ENTRY));
-        LogFiles.prepare(folder, -1, 4);
+        LogFiles.prepare(folder, TermIndex.valueOf(1, -1), 4);
         assertThat(folder.toFile().list()).containsExactly("log_0-4");
         assertThat(folder.resolve("log_0-4")).hasBinaryContent(entries(0, 4));
     }
@@ -34,7 +35,7 @@ class LogFilesTest {
     void anAcknowledgedEntryIsNeverCutOff() throws IOException {
         byte[] bytes = Bytes.concat(entries(0, 4), HALF_AN_ENTRY);
         Path open = write("log_inprogress_0", bytes);
-        assertThatThrownBy(() -> LogFiles.prepare(folder, -1, 5)).isInstanceOf(LogFiles.Damage.class);
+        assertThatThrownBy(() -> LogFiles.prepare(folder, TermIndex.valueOf(1, -1), 5)).isInstanceOf(LogFiles.Damage.class);
         assertThat(open).hasBinaryContent(bytes);
     }
 
@@ -43,7 +44,7 @@ class LogFilesTest {
     void aFailedReadIsNeitherDamageNorATornTail() throws IOException {
         write("log_0-4", entries(0, 4));
         Files.createDirectory(folder.resolve("log_inprogress_5"));
-        assertThatThrownBy(() -> LogFiles.prepare(folder, 2, -1))
+        assertThatThrownBy(() -> LogFiles.prepare(folder, TermIndex.valueOf(1, 2), -1))
                 .isInstanceOf(IOException.class)
                 .isNotInstanceOf(LogFiles.Damage.class);
         assertThat(folder.toFile().list()).hasSize(2);
@@ -54,7 +55,7 @@ class LogFilesTest {
     void theEntriesOfASoundOpenSegmentAreWrittenAgain() throws IOException {
         FileTime longAgo = FileTime.fromMillis(0);
         Files.setLastModifiedTime(write("log_inprogress_0", entries(0, 4)), longAgo);
-        LogFiles.prepare(folder, -1, 4);
+        LogFiles.prepare(folder, TermIndex.valueOf(1, -1), 4);
         assertThat(Files.getLastModifiedTime(folder.resolve("log_0-4"))).isGreaterThan(longAgo);
     }
 
@@ -63,9 +64,19 @@ class LogFilesTest {
         write("log_0-4", entries(0, 4));
         write("log_10-14", entries(10, 14));
         write("log_inprogress_15", new byte[0]);
-        assertThatThrownBy(() -> LogFiles.prepare(folder, 8, -1)).isInstanceOf(LogFiles.Damage.class);
-        LogFiles.prepare(folder, 9, 14);
+        assertThatThrownBy(() -> LogFiles.prepare(folder, TermIndex.valueOf(1, 8), -1)).isInstanceOf(LogFiles.Damage.class);
+        LogFiles.prepare(folder, TermIndex.valueOf(1, 9), 14);
         assertThat(folder.toFile().list()).containsExactly("log_10-14");
+    }
+
+    @Test
+    void entriesUpToACheckpointOfAnotherTermAreDropped() throws IOException {
+        write("log_0-4", entries(0, 4));
+        write("log_5-9", entries(5, 9));
+        LogFiles.prepare(folder, TermIndex.valueOf(1, 4), 9);
+        assertThat(folder.toFile().list()).hasSize(2);
+        LogFiles.prepare(folder, TermIndex.valueOf(2, 4), 9);
+        assertThat(folder.toFile().list()).containsExactly("log_5-9");
     }
 
     private Path write(String name, byte[] bytes) throws IOException {
