@@ -34,7 +34,7 @@ In those runs the voters gave up their leader early, but then waited for Ratis's
 The test timed only the giving up. `EarlyElections` now reads the timer itself. `StarvedVotersTest.starvedVotersElectAnotherBeforeTheirTimersFire` times the election:
 the quickest of five took 5.3 s before, on a busy machine, and the test now meets its limit of 2.5 s. The table above was not measured again.
 
-Standing early ignores appends that wait for the disk, so it was mended only together with [the flush index](../bugs/b915-leader-counted-a-copy-it-lacked.md).
+Standing early at first ignored appends under way, which [could overwrite committed entries](../bugs/b915-b893-second-attempt.md). It now waits for them, as Ratis's timer does.
 
 ## What is left
 
