@@ -35,7 +35,8 @@ class LogFilesTest {
     void anAcknowledgedEntryIsNeverCutOff() throws IOException {
         byte[] bytes = Bytes.concat(entries(0, 4), HALF_AN_ENTRY);
         Path open = write("log_inprogress_0", bytes);
-        assertThatThrownBy(() -> LogFiles.prepare(folder, TermIndex.valueOf(1, -1), 5)).isInstanceOf(LogFiles.Damage.class);
+        assertThatThrownBy(() -> LogFiles.prepare(folder, TermIndex.valueOf(1, -1), 5))
+                .isInstanceOf(LogFiles.Damage.class);
         assertThat(open).hasBinaryContent(bytes);
     }
 
@@ -64,7 +65,8 @@ class LogFilesTest {
         write("log_0-4", entries(0, 4));
         write("log_10-14", entries(10, 14));
         write("log_inprogress_15", new byte[0]);
-        assertThatThrownBy(() -> LogFiles.prepare(folder, TermIndex.valueOf(1, 8), -1)).isInstanceOf(LogFiles.Damage.class);
+        assertThatThrownBy(() -> LogFiles.prepare(folder, TermIndex.valueOf(1, 8), -1))
+                .isInstanceOf(LogFiles.Damage.class);
         LogFiles.prepare(folder, TermIndex.valueOf(1, 9), 14);
         assertThat(folder.toFile().list()).containsExactly("log_10-14");
     }
