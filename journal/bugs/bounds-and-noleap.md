@@ -30,3 +30,14 @@ A calendar of its own, like `360_day`, would have been simplest, but then a mode
 `is_noleap` is set, to true or false, by every reader since, so its absence marks a dataset of an earlier release. That keeps its reading wholly.
 Refusing its further files would stop nightly ingests and mend nothing, so they are taken with a warning. Before `upgrade finalize`, a dataset that needs
 either trait is refused, since the version gate would otherwise drop the trait for good.
+
+## Result files and mosaics
+
+An independent check closed two gaps that were left.
+
+- **A `noleap` job's result** has standard dates, so ingesting its file made a dataset that counted 29 February again, with an empty step on it.
+  Writing the file in `noleap` would have been the plainest cure. But it changes the result's shape, and turns the times that programs read into `cftime` objects.
+  So the `time` coordinate has the attribute `source_calendar`, and the readers take such a file as `noleap` and leave out its steps within that day.
+  A client of 0.3 writes no such attribute. `test_roads_agree.py` compares the file's road with the stage's again.
+- **A mosaic** passed over its files' bounds. Its grid is evenly spaced and fills the rows that no file has, whose bounds nothing states. So `dataset create --mosaic`
+  refuses bounds that are not midway, and an ingest holds each file's bounds against the dataset's in that place, as for any other file.

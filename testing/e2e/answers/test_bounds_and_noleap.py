@@ -146,3 +146,12 @@ def test_a_stage_a_save_and_an_export_have_no_such_day(grids, tmp_path):
     files = sorted((tmp_path / "out").glob("*.nc"))
     assert {xr.load_dataset(file).time.dt.calendar for file in files} == {"noleap"}
     assert grids.cluster.json("ingest", "model", *files)["replaced"] == 30
+
+
+@pytest.mark.parametrize("period", ["day", "12h", "5d", "month", "step"])
+def test_an_ingested_result_has_no_such_day(grids, period):
+    first = SPRING | {"from": "model", "group": {"grid": "model", "time": period}, "compute": {"n": "count(model.v)"}}
+    name = f"by_{period}"
+    grids.load(name, grids.check(first)["output"])
+    job = SPRING | {"from": name, "group": {"time": "month"}, "compute": {"x": f"mean({name}.n * days_in_month)"}}
+    assert values(grids, job) == values(grids, job | {"with": {name: first}})

@@ -62,3 +62,31 @@ def test_files_that_make_no_mosaic_are_refused(mirror, parts, random):
     (parts / "0-1.nc").write_bytes(b"")
     assert "0-1.nc" in cluster.call("ingest", "pair", parts, mosaic=True).failed()
     assert cluster.json("dataset", "show", "pair")["cells"] == 0
+
+
+def test_bounds_that_the_mosaic_would_not_keep_are_refused(mirror, parts):
+    def write(half):
+        for west in (0, 4):
+            lon = west + np.arange(4.0)
+            bounds = {"lon": np.column_stack([lon - half, lon + half])}
+            write_grid(parts / f"{west}.nc", [0, 1], lon, None, {"v": np.ones((2, 4))}, cell_bounds=bounds)
+
+    def create(name, **options):
+        return cluster.call("dataset", "create", name, timeless=True, **({"like": parts, "mosaic": True} | options))
+
+    cluster, lon = mirror.cluster, np.arange(8.0)
+    write(0.5)
+    create("midway").succeeded()
+    cluster.json("ingest", "midway", parts, mosaic=True)
+    write(0.25)
+    assert "other extents" in cluster.call("ingest", "midway", parts, mosaic=True).failed()
+    assert "--ignore" in create("thinned").failed()
+    create("widened", ignore="lon_bnds").succeeded()
+    cluster.json("ingest", "widened", parts, mosaic=True)
+
+    bounds = {"lon": np.column_stack([lon - 0.25, lon + 0.25])}
+    whole = write_grid(parts.parent / "whole.nc", [0, 1], lon, None, {"v": np.ones((2, 8))}, cell_bounds=bounds)
+    create("thinned", like=whole, mosaic=None).succeeded()
+    cluster.json("ingest", "thinned", parts, mosaic=True)
+    write(0.5)
+    assert "other extents" in cluster.call("ingest", "thinned", parts, mosaic=True).failed()

@@ -6,7 +6,7 @@ import pytest
 from harness.cluster import eventually
 from harness.files import Stored, write_grid
 from harness.saves import save
-from trixel_reference import Archive, compare
+from trixel_reference import compare
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
 
@@ -80,15 +80,9 @@ def check_roads(mirror, drawn, turn):
     file = mirror.check(drawn.first, site=site)["output"]
     mirror.cluster.call("dataset", "create", written, like=file).succeeded()
     mirror.cluster.call("ingest", written, file).succeeded()
-    print(vars(drawn))
-    compare(mirror.run(drawn.second(saved), site=site)["output"], expected)
-    if drawn.calendar == "noleap":
-        # A result file is in the standard calendar, so its dataset has a 29 February.
-        alone = Archive()
-        alone.create(written, file)
-        alone.ingest(written, file)
-        expected = alone.run(mirror.write(drawn.second(written)))
-    compare(mirror.run(drawn.second(written), site=site)["output"], expected)
+    for source in saved, written:
+        print(source, vars(drawn))
+        compare(mirror.run(drawn.second(source), site=site)["output"], expected)
 
 
 def test_stages_saves_and_files_agree(mirror, cluster_options, seed, job_count):

@@ -135,6 +135,8 @@ class _Layout:
         experiment = experiment_of(self.global_attributes) if self.times else None
         units = []
         for step, (time, bounds) in enumerate(self._step_times()):
+            if self._is_noleap() and all(map(_is_in_leap_day, (bounds[0], bounds[1] - 1) if bounds else (time,))):
+                continue
             times = None if time is None else np.broadcast_to(time, len(cells))
             of_step = {name: v[step][cells] for name, v in values.items()}
             units.append(Unit(time, positions, times, bounds, of_step, experiment))
@@ -190,7 +192,10 @@ class _Layout:
 
     def _is_noleap(self) -> bool:
         sources = self.times.sources if self.times else ()
-        return bool(sources) and sources[0].text("calendar").lower() in ("noleap", "365_day")
+        return bool(sources) and (
+            sources[0].text("calendar").lower() in ("noleap", "365_day")
+            or sources[0].text("source_calendar") == "noleap"
+        )
 
     def _positions(self, read):
         latitude, longitude = (self._arrange(read(v), v.dimensions)[0] for v in (self.latitude, self.longitude))
@@ -286,3 +291,7 @@ def _decode_axis(variable):
     if is_float32 and not {"scale_factor", "add_offset"} & set(variable.attributes):
         return np.array([float(str(value)) for value in values.astype(np.float32).flat]).reshape(values.shape)
     return values
+
+
+def _is_in_leap_day(time: int) -> bool:
+    return str(np.datetime64(int(time), "ms").astype("M8[D]")).endswith("-02-29")

@@ -56,7 +56,7 @@ class Positions:
         if self.time is not None:
             calendar = getattr(next(iter(data[self.time].values.flat), None), "calendar", "")
             self.schema.calendar = _OWN_CALENDARS.get(calendar, "STANDARD")
-            self.schema.is_noleap = calendar == "noleap"
+            self.schema.is_noleap = calendar == "noleap" or _stands_for_noleap(data[self.time])
         if self.time is not None and (is_swath or {*data[self.time].dims} & {*self.space}):
             self._find_swath()
         else:
@@ -123,6 +123,13 @@ class Positions:
         if time.ndim > 1:
             raise unfit(f"its times, '{self.time}', run along several dimensions. Select one series")
         self.dimensions = time.dims + self.space
+        if _stands_for_noleap(time):
+            is_lacking = ((time.dt.month == 2) & (time.dt.day == 29)).values
+            if is_lacking.all():
+                raise unfit("all its steps lie in a 29 February, which its noleap calendar lacks")
+            if is_lacking.any():
+                self.data = self.data.isel({time.dims[0]: ~is_lacking})
+                time = self.data[self.time]
         if time.dims:
             self._reorder(time.dims[0], np.argsort(_millis(time)))
         self.steps = _millis(self.data[self.time]).reshape(-1)
@@ -200,6 +207,11 @@ def _only(data: xr.Dataset, candidates: list[Hashable], role: str) -> Hashable:
     if len(names := [name for name in candidates if name not in bounds]) != 1:
         raise unfit(f"it has {' and '.join(map(repr, names)) or 'nothing'} for its {role}s. Name one with {role}=")
     return names[0]
+
+
+def _stands_for_noleap(time: xr.DataArray) -> bool:
+    """A `noleap` job's result has standard dates, and an empty 29 February."""
+    return str(time.attrs.get("source_calendar")) == "noleap" and _holds_dates(time)
 
 
 def _holds_dates(array: xr.DataArray) -> bool:

@@ -30,6 +30,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
@@ -331,7 +332,12 @@ public final class Job {
     /** @param overlaps from {@link HiddenOverlaps#of} */
     public ResultLayout layout(long snapshot, Map<String, Long> overlaps) {
         return new ResultLayout(
-                RegionNames.axesOf(this),
+                RegionNames.axesOf(this).stream()
+                        .map(axis -> axis instanceof ResultAxis.Time periods
+                                        && driver().schema().isNoleap()
+                                ? periods.asNoleap()
+                                : axis)
+                        .toList(),
                 entries().stream()
                         .map(new EntryDescriber(this, new EntryMarks(this, overlaps))::describe)
                         .toList(),

@@ -143,7 +143,8 @@ public final class ResultWire {
                         time.isWholeIn(Calendar.HOUR_MILLIS) ? message.getTimeBuilder() : message.getInstantsBuilder();
                 times.setCalendar(time.calendar().name())
                         .addAllStarts(Longs.asList(time.starts()))
-                        .addAllBounds(Longs.asList(time.bounds()));
+                        .addAllBounds(Longs.asList(time.bounds()))
+                        .setIsNoleap(time.isNoleap());
                 time.end().ifPresent(times::setEnd);
             }
             case ResultAxis.Cycle cycle ->
@@ -185,7 +186,8 @@ public final class ResultWire {
                 Calendar.valueOf(time.getCalendar()),
                 Longs.toArray(time.getStartsList()),
                 time.hasEnd() ? OptionalLong.of(time.getEnd()) : OptionalLong.empty(),
-                Longs.toArray(time.getBoundsList()));
+                Longs.toArray(time.getBoundsList()),
+                time.getIsNoleap());
     }
 
     private static ResultAxis decode(LayoutProto.Axis axis) {

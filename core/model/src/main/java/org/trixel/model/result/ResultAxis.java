@@ -16,10 +16,20 @@ public sealed interface ResultAxis {
      *
      * @param end that of the last period; empty if the times are steps' stamps
      * @param bounds the start and the end of each step in turn, if the times are stamps of steps that have bounds
+     * @param isNoleap whether the dates stand for those of the {@code noleap} calendar
      */
-    record Time(Calendar calendar, long[] starts, OptionalLong end, long[] bounds) implements ResultAxis {
+    record Time(Calendar calendar, long[] starts, OptionalLong end, long[] bounds, boolean isNoleap)
+            implements ResultAxis {
+        public Time(Calendar calendar, long[] starts, OptionalLong end, long[] bounds) {
+            this(calendar, starts, end, bounds, false);
+        }
+
         public Time(Calendar calendar, long[] starts, OptionalLong end) {
             this(calendar, starts, end, new long[0]);
+        }
+
+        public Time asNoleap() {
+            return new Time(calendar, starts, end, bounds, true);
         }
 
         /** Whether all its times are whole numbers of a unit, in milliseconds. */

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.trixel.model.dataset.Variable;
+import org.trixel.model.time.NoleapTime;
 
 /**
  * A dimension of a result file, with its coordinate values and CF attributes, in the form that all three writers use.
@@ -109,21 +110,25 @@ public record ResultDimension(
         long[] starts = axis.starts();
         IntToDoubleFunction times = i -> (double)
                 Math.floorDiv(i < starts.length ? starts[i] : axis.end().orElseThrow(), unit.toMillis(1));
+        Map<String, Object> attributes = new TreeMap<>(Map.of(
+                "standard_name",
+                "time",
+                "long_name",
+                axis.end().isPresent() ? "start of the period" : "time of the step",
+                "units",
+                unit.name().toLowerCase(Locale.ROOT) + " since 1970-01-01 00:00:00",
+                "calendar",
+                axis.calendar().cfName()));
+        if (axis.isNoleap()) {
+            attributes.put(NoleapTime.SOURCE_CALENDAR, NoleapTime.CF_NAME);
+        }
         return new ResultDimension(
                 "time",
                 starts.length,
                 unit == TimeUnit.HOURS ? Type.INT : Type.LONG,
                 times,
                 i -> axis.calendar().format(starts[i]).replace("Z", ""),
-                new TreeMap<>(Map.of(
-                        "standard_name",
-                        "time",
-                        "long_name",
-                        axis.end().isPresent() ? "start of the period" : "time of the step",
-                        "units",
-                        unit.name().toLowerCase(Locale.ROOT) + " since 1970-01-01 00:00:00",
-                        "calendar",
-                        axis.calendar().cfName())),
+                attributes,
                 axis.end().isPresent()
                         ? Optional.of(new Bounds(times, i -> times.applyAsDouble(i + 1)))
                         : boundsOfSteps(axis.bounds(), unit.toMillis(1)));

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 public final class NoleapTime {
     public static final String CF_NAME = "noleap";
 
+    /** The attribute by which a result's times say that their standard dates stand for those of another calendar. */
+    public static final String SOURCE_CALENDAR = "source_calendar";
+
     private static final long YEAR_MILLIS = 365 * DAY_MILLIS;
     private static final int COMMON_YEAR = 1970;
 

@@ -46,7 +46,7 @@ final class CheckWindow {
         Box box = query.region();
         for (ResultAxis axis : layout.axes()) {
             switch (axis) {
-                case ResultAxis.Time(Calendar calendar, long[] starts, var _, var _) -> {
+                case ResultAxis.Time(Calendar calendar, long[] starts, var _, var _, var _) -> {
                     int period = (int) Arrays.stream(starts)
                                     .filter(start -> start <= query.time().start())
                                     .count()

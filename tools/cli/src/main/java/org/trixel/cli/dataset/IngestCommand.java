@@ -160,6 +160,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
         IngestReport report = request(
                 "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, List.of(whole), namesakes(), progress));
+        opened.getLast().warnings().forEach(warning -> terminal().note("Warning: " + warning));
         return ArchiveReport.of(report, opened.getLast().outOfRange(), files.size(), tiles.strays());
     }
 

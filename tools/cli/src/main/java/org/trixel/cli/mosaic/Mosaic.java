@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.trixel.cli.archive.FileListing;
 import org.trixel.cli.archive.Strays;
@@ -66,6 +67,7 @@ public final class Mosaic implements CellSource {
     private final List<Coding> codings = new ArrayList<>();
     private final Map<Strip, SpooledRows> spooled = new HashMap<>();
     private final Map<Strip, Long> outOfRange = new HashMap<>();
+    private final Set<String> warnings = new TreeSet<>();
 
     private final TreeMultimap<String, String> saidByAny = TreeMultimap.create();
 
@@ -80,22 +82,23 @@ public final class Mosaic implements CellSource {
             String edition = FileFingerprint.of(file);
             try (CellSource source = FileReaders.open(file, dataset, given, (_, _) -> {})) {
                 RectilinearGrid own = gridOf(source.schema(), file);
-                new SchemaCheck(new Dataset(dataset.name(), on(own, schema()), dataset.halo(), Map.of()), source).run();
+                MosaicGrid.Rectangle place = places.placeOf(own)
+                        .orElseThrow(() -> new TrixelException(
+                                ErrorCode.SCHEMA_MISMATCH,
+                                "The cells of %s are no rectangle of the grid of dataset '%s'. Leave it out, or create the dataset from all its files with --mosaic.",
+                                file,
+                                dataset.name()));
+                Schema expected = on(places.withBoundsAt(place, own), schema());
+                var check = new SchemaCheck(new Dataset(dataset.name(), expected, dataset.halo(), Map.of()), source);
+                check.run();
+                check.warning().ifPresent(warnings::add);
                 FileDescription said = source.description().orElseThrow();
                 said.facts().forEach(saidByAny::put);
                 if (said.experiment().isKnown()) {
                     experiments.putIfAbsent(said.experiment().name(), file);
                     checkOnlyOne(experiments);
                 }
-                parts.add(new Part(
-                        file,
-                        edition,
-                        places.placeOf(own)
-                                .orElseThrow(() -> new TrixelException(
-                                        ErrorCode.SCHEMA_MISMATCH,
-                                        "The cells of %s are no rectangle of the grid of dataset '%s'. Leave it out, or create the dataset from all its files with --mosaic.",
-                                        file,
-                                        dataset.name()))));
+                parts.add(new Part(file, edition, place));
                 for (int layer = codings.size(); layer < schema().layerCount(); layer++) {
                     codings.add(Coding.of(source.read(0, layer, 0, 1)));
                 }
@@ -116,7 +119,16 @@ public final class Mosaic implements CellSource {
     /** The schema of one of the files, on the smallest grid that has the cells of all. */
     public static Schema schemaOf(Schema sample, List<Path> files, Function<Path, Schema> schemas) {
         MosaicGrid.Union union = new MosaicGrid.Union();
-        files.forEach(file -> union.add(gridOf(schemas.apply(file), file)));
+        for (Path file : files) {
+            RectilinearGrid own = gridOf(schemas.apply(file), file);
+            if (own.withoutUsualBounds().hasBounds()) {
+                throw new TrixelException(
+                        ErrorCode.BAD_FILE,
+                        "The bounds of %s do not lie midway between its centres, where a mosaic's cells end. Merge the files into one, or pass over the bounds by their names, as in `--ignore lat_bnds,lon_bnds`.",
+                        file);
+            }
+            union.add(own);
+        }
         return on(union.toGrid(), sample);
     }
 
@@ -236,6 +248,11 @@ public final class Mosaic implements CellSource {
                         System.getProperty("java.io.tmpdir"),
                         cause)
                 .causedBy(cause);
+    }
+
+    /** What a dataset of an earlier release passes over in the files. */
+    public Set<String> warnings() {
+        return warnings;
     }
 
     /** How many of the values that were read lay outside their valid range. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.dataset.AxisBounds;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -48,6 +49,22 @@ final class MosaicGrid {
                 && IntStream.range(0, part.columns())
                         .allMatch(column -> part.longitude(column) == grid.longitude((left + column) % grid.columns()));
         return fits ? Optional.of(new Rectangle(top, part.rows(), left, part.columns())) : Optional.empty();
+    }
+
+    /** A file's centres, with the bounds that the whole grid has in their place. */
+    RectilinearGrid withBoundsAt(Rectangle place, RectilinearGrid part) {
+        return part.with(
+                slice(grid.rowBounds(), place.firstRow(), place.rows()),
+                slice(grid.columnBounds(), place.firstColumn(), place.columns()));
+    }
+
+    private static AxisBounds slice(AxisBounds bounds, int first, int count) {
+        int[] offsets = bounds.offsets();
+        return bounds.isGiven()
+                ? new AxisBounds(IntStream.range(2 * first, 2 * (first + count))
+                        .map(index -> offsets[index % offsets.length])
+                        .toArray())
+                : bounds;
     }
 
     private int eastingOf(int longitude) {

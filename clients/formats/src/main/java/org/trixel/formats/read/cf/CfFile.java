@@ -185,7 +185,8 @@ public final class CfFile {
         List<Variable> described = describer.describe(chosen);
         levelOrder = LevelOrder.of(
                 isSample ? EndStamps.withDeclaredMethods(described, draft.settled()) : described, dataset);
-        stored = Accumulations.stepsWorthStoring(chosen, levelOrder.variables(), frame, bounded);
+        List<Integer> worthStoring = Accumulations.stepsWorthStoring(chosen, levelOrder.variables(), frame, bounded);
+        stored = frame.isNoleap() ? bounded.besideLeapDays(worthStoring) : worthStoring;
         fileUnits = bounded.only(stored);
         schema = declared.apply(new Schema(
                 layout.geometry(positions),

@@ -7,6 +7,7 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.time.Calendar;
+import org.trixel.model.time.NoleapTime;
 
 /**
  * The arrays that give a file's times, with the rule that combines their values into milliseconds since 1970. There is
@@ -61,7 +62,11 @@ sealed interface TimeCoordinates {
 
         @Override
         public boolean isNoleap() {
-            return units.calendar() == FileCalendar.NOLEAP;
+            return units.calendar() == FileCalendar.NOLEAP
+                    || (calendar() == Calendar.STANDARD
+                            && array.attributes()
+                                    .text(NoleapTime.SOURCE_CALENDAR)
+                                    .equals(NoleapTime.CF_NAME));
         }
 
         @Override
