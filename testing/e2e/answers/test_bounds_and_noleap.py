@@ -153,5 +153,6 @@ def test_an_ingested_result_has_no_such_day(grids, period):
     first = SPRING | {"from": "model", "group": {"grid": "model", "time": period}, "compute": {"n": "count(model.v)"}}
     name = f"by_{period}"
     grids.load(name, grids.check(first)["output"])
-    job = SPRING | {"from": name, "group": {"time": "month"}, "compute": {"x": f"mean({name}.n * days_in_month)"}}
+    job = {"from": name, "time": ["2016-02-01", "2016-04-01"], "group": {"time": "month"}}
+    job["compute"] = {"x": f"mean({name}.n * days_in_month)"}
     assert values(grids, job) == values(grids, job | {"with": {name: first}})

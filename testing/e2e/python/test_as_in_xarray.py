@@ -243,7 +243,7 @@ def test_a_noleap_year_has_365_days(store):
 
 def test_an_ingested_result_of_a_noleap_job_is_noleap(store):
     days = xr.date_range("2004-02-27", periods=4, calendar="noleap")
-    store.ingest("model_days", grid(1, ["v"], [0, 1], [0, 1], time=days), create=True)
+    store.ingest("model_days", grid(1, ["v"], [0, 1], [0, 1], time=days).fillna(1), create=True)
     job = {"from": "model_days", "time": ["2004-02-27", "2004-03-03"], "group": {"grid": "model_days", "time": "day"}}
     store.ingest("model_counts", store.query(job | {"compute": {"n": "count(model_days.v)"}}).compute(), create=True)
     least = {"from": "model_counts", "time": job["time"], "compute": {"x": "min(model_counts.n * days_in_month)"}}

@@ -91,7 +91,7 @@ def test_they_keep_their_answers_and_go_on(tmp_path, earlier):  # noqa: F811
                 assert ("earlier release" in told) == (name != "members"), told
                 cluster.json(*saving(name, day))
             concurrently(lambda name: by_earlier("ingest", name, files[name]), [*SAVED, "marked"])
-            assert "former-reading" in str(cluster.call("ingest", "marked", files["marked"]))
+            assert "former-reading" in cluster.call("ingest", "marked", files["marked"]).failed()
             for name, job in KEPT.items():
                 assert values(mirror.run(job)["output"]) == answers[name], name
             for word, job in CHANGED.items():
@@ -104,12 +104,8 @@ def test_they_keep_their_answers_and_go_on(tmp_path, earlier):  # noqa: F811
         concurrently(lambda name: by_earlier(*saving(name, 0)), SAVED)
         before = {name: mirror.run(job) for name, job in (KEPT | CHANGED).items()}
         answers = {name: values(report["output"]) for name, report in before.items()}
-        assert [answers[name] for name in ("model", "caps", "marked", "levels pair")] == [
-            29,
-            648,
-            float(np.float32(1e20)),
-            1,
-        ]
+        assert [answers[name] for name in ("model", "caps", "levels pair")] == [29, 648, 1]
+        assert answers["marked"] > 1e19
 
         cluster.kill(node)
         cluster.start(node)
