@@ -174,6 +174,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [Scheduling the test suite](measurements/suite-time.md)
 - [Ten years on 180 machines](measurements/ten-years-on-180.md)
 - [The release against the last one and the baseline](measurements/three-commits.md)
+- [The upgrade from 0.3.0 to 0.4.0, on real products](measurements/upgrade-to-0-4.md)
 - [What waits on 180 machines](measurements/what-waits-on-180.md)
 
 ## Bugs
