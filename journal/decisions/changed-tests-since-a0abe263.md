@@ -1,0 +1,31 @@
+# Are the tests that changed since a0abe263 as strict as before?
+
+An independent check read the changes to existing tests up to bd213f34. It collected the suite (2,248 tests) and ran none.
+`BootstrapTest` and `test_roads_agree.py` were judged apart. The reference's new rules were read only in part, and not checked against the issues.
+
+## Weaker
+
+| Change | What is lost | Smallest change that restores it |
+|---|---|---|
+| Real files come from `TRIXEL_REAL_FILES` | `.ci/run` does not set it, so every test of real files is skipped there, in Python and Java, and so are the HTM vectors. That hides the changed digest in `expected-real.json` too. | Export it in `.ci/run`, as the absolute path of the folder that these tests read before. |
+| `test_unfinished_upgrade.py` runs on format 8 alone | Folders of formats 6 and 7 still open, but the table no longer runs on them. No row is above 8, so no row meets "refused until `upgrade finalize`, and changes nothing". `test_earlier_releases.py` keeps 3 of the 15 refusals, without the check of the state. The row of totals moved from 7 to 6, untested. | Add the cases (517434b7, 6) and (7c17572e, 7), with an upgraded first node. |
+| `least(lon, 180)` in random jobs | Slight. The values and draws are the same, but a bare `lon` is no longer a leaf of random expressions. Fixed forms still use it. | Keep the bare `lon`, and wrap it only where it is compared with a number. |
+| `test_labels.py`, `test_picked_stamp.py` | Slight. They accept a scalar time and an axis of one step alike. | Assert the shape. |
+
+## As strict
+
+| Change | Verdict |
+|---|---|
+| Three parts (`parts.py`) | `part_of` gives each test one part. `.ci/run` runs all three, and fails if any does. The part `timed` has a quieter machine than before; its limits, seeds and workloads are unchanged. |
+| Java tests dealt by class | The slices partition the same list of classes, and each must run a test. No test is in a file of another name. All 17 scenarios are collected, with their seeds. |
+| Polling through a lasting JVM | The same command, deadline and pace. An error still fails the test. |
+| The chaos checker in several processes | Each command is judged once, and judging changes no timeline. A worker's error is raised. A new test compares the violations of one and three processes. |
+| Shared nodes (`warm.py`) | Only files of `answers/`, no fault test. Each has a fresh reference, and the datasets before it are dropped. |
+| `test_old_folders.py` | Stricter: two expected failures must now pass. |
+| `test_restored_disks.py` | The same fault and assertions. The node is started by hand so that it still leads alone, and the message must be in its own log. |
+| `test_earlier_node_leaves.py`, `DatasetClientTest`, cases of `RelayTest`, `StreamedIngestTest`, `FailoverNodesTest` and the rolling upgrade | They tested code for nodes before 0.3.0, which is gone. New tests show that a client refuses such a node, and that a node stops beside one. A drain beside a backup keeps its test. |
+| `CongestionTest` | It was a direct, late call to a far node, since its network had no format and did not forward. It is that still, now to a gateway. A late forwarded call is untested here, as before. |
+| Four earlier sites | A stored folder of the same release and shape. It can no longer be skipped. |
+| Pieces of format 3 | `Format3Writer` makes them, and must give the stored samples' bytes. Derived pieces are compared by their cells, since they are now of format 4. |
+| `JobGateTest`, `LogFilesTest`, `WitnessesTest`, `Samples`, `FakeLeader` | They follow new signatures and rules, with the same assertions and more cases. |
+| Corrected answers | The two projections that were refused are compared with pyproj in `test_map_edges.py`. Random chains compare with xarray's default sum. Julian epochs, marks and repeated cells have new cases, and the comparison's tolerances are unchanged. |
