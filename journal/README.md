@@ -18,6 +18,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Maps of each cell, in bands of whole patches](decisions/bands-of-patches.md)
 - [The catalog: Ratis for the order, a replica of our own for the state](decisions/catalog.md)
 - [Are the tests that changed since 2bea3ba5 as strict?](decisions/changed-tests-since-2bea3ba5.md)
+- [Are the tests that changed since a0abe263 as strict as before?](decisions/changed-tests-since-a0abe263.md)
 - [Are the tests that changed since ea11b948 as strict?](decisions/changed-tests-since-ea11b948.md)
 - [Checking the promises under faults](decisions/chaos.md)
 - [One mechanism for a client's failover](decisions/client-failover.md)
@@ -146,6 +147,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [Whole analyses against xarray](measurements/analyses.md)
 - [An audit of the shipped readings, and some leads on files](measurements/audit-of-shipped-readings.md)
 - [The catalog at 3 million ingests](measurements/catalog-size.md)
+- [What the fixes of 0.4.0 cost](measurements/cost-of-0-4-fixes.md)
 - [What the fixes of 0.3.0 cost](measurements/cost-of-fixes.md)
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
 - [Performance up to `517434b7`: every series that the documents held](measurements/earlier-performance.md)
@@ -660,7 +662,10 @@ How each bug showed, what caused it, and how it was fixed.
 - [B874: a saved count could not be refreshed by its own job](bugs/b874-refresh-by-own-job.md)
 - [B893: a voter whose disk had filled was held to entries that its log lacked](bugs/b893-acknowledged-past-a-failed-log.md)
 - [B904 and B907: longitudes past 180, and rings round a pole](bugs/b904-b907-longitudes.md)
+- [An attempt to break the fixes of B915 and B893](bugs/b915-b893-attempt.md)
+- [B915 and B893: an independent attempt to break the fixes](bugs/b915-b893-second-attempt.md)
 - [B915: a leader counted a copy that it lacked](bugs/b915-leader-counted-a-copy-it-lacked.md)
+- [An attempt to break the fixes of B916 and B917](bugs/b916-b917-attempt.md)
 - [B916 (K15): a rebuilt first node founded a second catalog](bugs/b916-founding-once.md)
 - [B917: a federation that had grown called itself safe, and lost an ingest with one site](bugs/b917-grown-federation.md)
 - [B95: rebooted voters waited for a name that could never answer](bugs/b95-unused-name-awaited.md)

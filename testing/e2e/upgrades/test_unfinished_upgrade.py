@@ -16,7 +16,6 @@ from harness.samples import grid, save
 from upgrades.test_earlier_releases import own_marks, unpack  # noqa: F401
 from upgrades.test_rolling_upgrade import earlier, start_earlier  # noqa: F401
 
-LAST_RELEASE, LAST_FORMAT = "a0abe263", 8
 NEVER = 1000
 
 # The first format in which each works. They run in this order.
@@ -56,9 +55,12 @@ def write_inputs(folder):
     save(grid(np.ones((4, 2, 2)).cumsum(0), [6, 12, 18, 24], units="mm"), folder / "totals.nc")
 
 
-@pytest.mark.parametrize("first_node", ["upgraded", "earlier"])
-def test_each_command_works_or_changes_nothing(tmp_path, first_node, request):
-    write_inputs(old := unpack(LAST_RELEASE, tmp_path / "old"))
+@pytest.mark.parametrize(
+    ("release", "stored_format", "first_node"),
+    [("517434b7", 6, "upgraded"), ("7c17572e", 7, "upgraded"), ("a0abe263", 8, "upgraded"), ("a0abe263", 8, "earlier")],
+)
+def test_each_command_works_or_changes_nothing(tmp_path, release, stored_format, first_node, request):
+    write_inputs(old := unpack(release, tmp_path / "old"))
     with Cluster(old / "cluster", sites=1, nodes_per_site=4, heap="384m") as cluster:
         first, *_, last = cluster.names()
         if first_node == "earlier":
@@ -71,10 +73,10 @@ def test_each_command_works_or_changes_nothing(tmp_path, first_node, request):
             return cluster.status(node=last)["version"], names
 
         for since, command in COMMANDS:
-            before = state() if since > LAST_FORMAT or "{version}" in command else (None,)
+            before = state() if since > stored_format or "{version}" in command else (None,)
             words = command.format(version=before[0], job=job).split()
             outcome = cluster.call(*words, cwd=old, env={"XDG_STATE_HOME": str(tmp_path)})
-            if since <= LAST_FORMAT:
+            if since <= stored_format:
                 outcome.succeeded()
             else:
                 assert ("--replace" if since == NEVER else "upgrade finalize") in outcome.failed(), command
