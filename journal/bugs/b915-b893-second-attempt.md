@@ -40,3 +40,23 @@ Both tests are in `ReplacedEntriesTest`, and both failed before their fixes.
 | The order of locks | read | No other lock is taken under the index's monitor. |
 
 **Left open.** The folder is not synced between a snapshot's truncation and its checkpoint. A file system that kept the later renaming and lost the earlier would bring the overruled tail back. Journals that keep the order of renamings do not. No power loss was simulated.
+
+## A check of the change to `LogFiles.prepare`
+
+A third independent check tried to make the new deletion lose something. **It found no history in which a needed entry goes, or in which the log is refused.** It found one that costs a seat, which is not mended. The runs called `prepare` and `VoterStates` on hand-made files. No voter was started, so all that is said of Ratis was read.
+
+| suspicion | how | result |
+|---|---|---|
+| A crash between two deletions | run | 1,472 cases: every division of six entries into segments, every checkpoint, the same or another term, the last segment open or closed, and every number of deletions already done. Each gave the expected entries, and so did a second start, with all six acknowledged. The entry that shows the mismatch is deleted last. |
+| A sound log differs from the checkpoint after `recover` or `recover --from` | read | A seat that has a log is given up before the founding checkpoint is written, so that checkpoint never lies over an earlier group's entries. |
+| The same after an upgrade | read | The checkpoint has always had a term, which is that of an applied entry. No older release's folder was tried. |
+| A segment straddles the checkpoint | run, and read | It is kept, overruled entries and all, as before. No history leads there but the lost renaming above: the log is truncated before the checkpoint is written, and Ratis begins a segment at each new term. |
+| `recover` or a replay needs the deleted entries | read | The replica is synced before the checkpoint is written. If it is lost later, `LogReplay` already refused a log that lacks the checkpoint's entry. `recover` can no longer use such a log's sound beginning, as after any purge. |
+| It votes with the shortened log | read | Ratis takes the checkpoint for the last entry of an empty log. That covers every committed entry that was deleted. |
+| The disk reads as less than its mark | run, and read | It does if the overruled term is the higher one. See below. |
+
+**Left open: a sound disk can be taken for an old copy.** Say that the log ends with entry 8 of term 5, and the checkpoint is entry 8 of term 4, which a leader of term 6 has committed. The mark keeps term 5, since it is written from the reading made before the deletion. Afterwards the disk reads as term 4, and `VoterStates.covers` is false, where it was true before the change. If Ratis starts once more before an entry of term 6 arrives, `DiskTrust` will call the disk rolled back, and the node will ask for a new seat. Nothing is lost, and a quorum without this voter has held an entry of term 6.
+
+The fault's kind is older. The code before the change gave the same result for a log that ends before the checkpoint (run), and Ratis's own purge after a copy should too (read). A cure for all three would lower the mark to the checkpoint before a copy replaces the log, and keep the next start from raising it again.
+
+**Also left open.** The mismatch shows only while the checkpoint stays at that entry. Overruled entries that an earlier release kept, or that a purge failed to delete, go unnoticed once the checkpoint has moved on.
