@@ -3,14 +3,14 @@
 The aim is one engine for rectilinear grids, in place of today's fast paths, and a block that suits it. A lane of a vector is a cell, loops run through time, and sums are in fixed point.
 The track's folders are `core/compute` and the codecs of `core/piece`. **No product code exists yet.** This page settles three risks by prototype, drafts the format, and divides the work.
 
-The prototype is `prototypes/rows`, in git history only. Commit 9919c896 has its fourteen shapes on the whole globe. Commit 7be37f0f has the trials below, and keeps only the masked mean working:
+The prototype is `prototypes/rows`, in git history only. Commit 9919c896 has its fourteen shapes on the whole globe. Commit 2512942f has the trials below, and keeps only the masked mean working:
 `peers/gen_small.py` makes the data, and `turns.py` runs variants in turn.
 
 ## Decisions
 
 1. **Fold rows into a strip's 32 slots** when a block has 16 steps or fewer. Long tiles alone are not enough.
 2. **Do not predict from the step before.** There are then no restart points, and any step is found by arithmetic.
-3. **Dense float32 needs no layout of its own for AVX2.** The loss seen on a Xeon did not appear on an EPYC, but it is not disproved.
+3. **Dense float32 needs no layout of its own for AVX2.** The loss seen on a Xeon did not appear on an EPYC, but it is not disproved. Fields that are predicted from the left are only level with today there.
 
 ## How it was measured
 
@@ -23,7 +23,7 @@ does not, so the ratios flatter the prototype. Neither side has a network, and n
 
 ## Blocks of few steps
 
-Each pair is AVX-512, then AVX2. Both engines keep their sums across a trixel's tiles.
+Each pair is AVX-512, then AVX2. Both engines keep their sums across a trixel's tiles. Smooth fields are predicted from above only.
 
 | steps | field | today | a row in a strip | folded | bits a cell: today, a row, folded |
 |---|---|---|---|---|---|
@@ -37,14 +37,17 @@ Each pair is AVX-512, then AVX2. Both engines keep their sums across a trixel's 
 | 8 | | 1.64; 2.00 | 1.02; 1.92 | 0.84; 1.49 | 19.5, 16.9, 17.4 |
 | 4 | | 2.06; 2.38 | 1.55; **2.52** | 1.00; 1.69 | 19.6, 16.8, 17.9 |
 | 1 | | 3.76; 3.97 | **4.50; 7.17** | 2.07; 2.71 | 20.0, 17.1, **20.8** |
-| 4 | real-like rain | 1.07; 1.18 | 0.83; 1.07 | 0.38; 0.51 | 1.43, 1.22, 1.21 |
-| 4 | packed | 2.65; 2.82 | 1.60; 2.68 | 0.95; 1.67 | 13.7, 10.6, 11.4 |
+| 32 | real-like rain | 0.43; 0.50 | 0.21; 0.29 | | 1.30, 1.22 |
+| 4 | | 1.07; 1.18 | 0.83; 1.07 | 0.38; 0.51 | 1.43, 1.22, 1.21 |
+| 32 | packed | 1.32; 1.50 | 0.63; 1.15 | | 13.6, 11.1 |
+| 4 | | 2.65; 2.82 | 1.60; 2.68 | 0.95; 1.67 | 13.7, 10.6, 11.4 |
 
 Today's bits include headers and indexes. Without folding, one step is up to 1.8 times as slow as today, and four steps with AVX2 gain nothing. Those datasets cannot have long tiles, so the engine could not
 replace the old paths. Folded, every case beats today, by 1.2 to 2.8 times. At 16 steps folding gains little, but one rule is simpler than two.
 
 Folding costs smooth fields bytes: 6% at four steps, and 22% at one, which is 4% more than today. The likely causes are a strip's wider first row, one width for many rows, and padding at the trixel's edge.
 A wrong guess was that merging each tile's groups made up the rest of the time. Keeping the sums across tiles saved only 0 to 12% at four steps.
+Blocks of 64 columns were within a tenth of these at four steps. Blocks four times as tall saved 10 to 14%, which is not worth another shape of patch.
 
 ### The agreement with long tiles
 
@@ -67,9 +70,21 @@ On a Xeon the prototype had taken a third more time than today's engine. Here it
 | Both, and sums in ints where values span two exponents | 0.98 |
 | Both halves, and: one width a strip; 64 columns; no bounds checks | 1.03; 1.02; 1.04 |
 
-Two more gained nothing, against 1.14 in their own run: unpacking by permuting ints in place of bytes (1.22), and a counted loop for the sums (1.22). The shuffle of bytes was the first suspect, and was innocent here.
+Two more gained nothing, against 1.14 in their own run: unpacking by permuting ints in place of bytes (1.22), and a counted loop for the sums (1.22). So the shuffle of bytes, the first suspect, is not the cause here.
 The time goes 39% to unpacking, 29% to opening blocks (the checksum, the first touch of memory and filling the sheet), and 17% to sums. The best trial saves 16%, where the Xeon needs 25%.
 So **measure on an Intel processor before `dense` is deleted.** Still untried: one loop that unpacks and sums, and packing each lane's bits through time, which needs no shuffle but changes the format.
+
+**Prediction from the left is the real risk with AVX2.** Real smooth fields need it for their bytes, and it takes away the whole gain. These blocks are 64 columns wide, with no prediction in time.
+
+| AVX-512; AVX2 | today | from above | from above and the left | its bytes |
+|---|---|---|---|---|
+| dense float32 | 1.19; 1.48 | 0.61; 1.12 | 0.87; **1.52** | 4% fewer |
+| packed, from two runs | 1.22; 1.46 | 0.63; 1.27 | 0.73; **1.53** | 7% fewer |
+
+So the writer should take it only where it saves about a tenth; the prototype asks 4%. The sizes of real fields have not been measured under that rule.
+
+The loops are close to the JIT's limits. Adding a range of steps and folding to the loop for pairs took that 0.73 to 1.54, and 1.53 to 2.50. A copy without them was quick again, and the cause was not found.
+Other figures here come from the larger loops, so they may be too high. Keep one small loop for each case, and time each.
 
 ## One step of a predicted block
 
@@ -83,8 +98,11 @@ A job of one step was run for each of the 32 steps. Times are for each cell of t
 | Restarts every 4 steps | 16.8; 13.1 | 0.91; 0.79 | 16.0; 10.5 | 0.879 |
 | **Not from the step before** | **11.0; 9.5** | 0.63; 0.66 | 17.3; 11.1 | 0.882 |
 
-Restart points lose on both counts, since each adds two runs to every strip, and a run must be parsed even to be skipped. Their finer widths are what saves bytes.
-The risk was smaller than feared, because today's one step also reads and checks the whole block.
+Restart points do not speed one step up, and slow whole scans, probably since each adds two runs to every strip, and a run must be parsed even to be skipped. Their finer widths are what saves bytes.
+With AVX-512 the risk was smaller than feared, because today's one step also reads and checks the whole block.
+With AVX2 the choice matters more. Today takes 19.7 and 18.7; prediction in time 26.8 and 22.6, with or without restarts every 8; and none 20.5 and 17.4, which is level with today.
+Plain rain takes 5.8 against today's 8.2, and with AVX2 8.7 against 8.9. Half of a dense step's time goes to opening the block, with its checksum. Joins from swaths and splits were not timed themselves.
+
 
 Dropping the step before costs 6% and 2% on the synthetic fields, and nothing on the eleven real smooth ones. GFS's accumulated rain goes from 0.84 to 0.97, which is today's size.
 In return, steps may differ in packing, and a folded strip needs no resets. **None of the real fields is an hourly smooth one.** Measure such a field before the format is closed.
@@ -93,16 +111,16 @@ Prediction from the left must stay: without it the real fields take 0.959.
 ## A draft of format 5's block
 
 Only the content of a rectilinear patch's layer changes. The header, directory, index, trailer (the content's length if it is a Zstandard frame, and CRC32C) and the rule for
-compressing stay. Point patches keep their frames. The prototype's `Block.java` has the strips; the rest of this draft, marked *new*, has never been written or read.
+compressing stay. Point patches keep their frames. The strips are those of the prototype's `Block.java`. The header is rearranged, and what is marked *new* has never been written or read.
 
-A patch of *S* steps has *P* = *S* slots for each row, and *F* rows in a *line*, where *F* is the greatest power of two with *F P* ≤ 32. Row *r* of a line at step *t* is slot *r P* + *t*.
-A *strip* is 16 columns of a line, so a line has four. A *word* has a bit for each slot, and is stored in ⌈*F P* / 8⌉ bytes. A *mask* is 16 bits, one for each column. Lines without a cell are left out.
+A patch of *S* steps has *F* rows in a *line*, where *F* is the greatest power of two with *F S* ≤ 32. Row *r* of a line at step *t* is slot *r S* + *t*.
+A *strip* is 16 columns of a line, so a line has four. A *word* has a bit for each slot, and is stored in ⌈*F S* / 8⌉ bytes. A *mask* is 16 bits, one for each column. Lines without a cell are left out.
 
 | field | type | |
 |---|---|---|
 | form | byte | Bits 0-1: plain, predicted from above, predicted from above and the left, or classes. Bit 2: pairs. Bit 3: there are missing cells. Bit 4: there are low halves. The rest must be 0. |
-| codings (*new*) | a byte of their number, and each | A uint32 of its steps; a byte, the coding, with bit 7 for packed; the least and greatest code as signeds; a scale and an offset as float64, if it is packed or of coding 9. Each step is in exactly one. |
-| layout | 1 or 4 bytes | Plain: the shift of the strips' bases, or 32 for none. Predicted: a word of the slots that start a new width. |
+| codings (*new*) | a byte of their number, and each | A uint32 of its steps; a byte, the coding, with bit 7 for packed; the least and greatest code as signeds; for coding 9, a step and an origin; if packed, a scale and an offset. Those four are float64. Each step is in exactly one. |
+| layout | 1 to 4 bytes | Plain: the shift of the strips' bases, or 32 for none. Predicted: a word of the slots that start a new width. |
 | length of the missing | varint | With bit 3. |
 | missing | for each line | A byte: in the low four bits the strips that vary, in the high four those that are constant; both mean all missing. A constant strip has a mask. A varying one has a word, and a mask for each of its bits. |
 | length of the lines (*new*) | varint | With bit 4. |
@@ -122,7 +140,7 @@ Widths are 0 to 26, 28 or 32, so that a code lies within four bytes. Arithmetic 
 |---|---|
 | 0 to 6 | As in a frame, so negative whole and decimal numbers need nothing new. Coding 6 has the sign last, which suits plain strips of both signs. |
 | 8 (*new*) | The float32 with the bits `code ^ (code >> 31 >>> 1)`. Codes rise with values, so prediction, thresholds, extremes and quantiles work on them. Minus zero is -1. `Sizes.java` reads such blocks back. |
-| 9 (*new*) | The float32 nearest to `code * scale + offset`, as in a stepped frame of differences. The sizes of real fields above depend on it. |
+| 9 (*new*) | The float32 nearest to `code * step + origin`, as in a stepped frame of differences. The sizes of real fields above depend on it. |
 | 10 (*new*) | The float64 mapped as in 8, in 64 bits. The lines hold its high 32 bits, and the low halves the rest, less their common trailing zeros. A whole number beyond 32 bits is stored so too. |
 
 Settle these before the format is closed.
@@ -141,7 +159,7 @@ This is a sketch, drawn from the prototype's `Layer.Rows`. It belongs in `core/p
 ```java
 /** One layer of the patches that lie side by side in a band of 32 rows, at up to 32 steps. A cursor, for one thread. */
 interface RowSource {
-    Slots slots();             // F, P, pairs, and the visible steps; fixed for the band
+    Slots slots();             // F, S, pairs, and the visible steps; fixed for the band
     List<Coding> codings();    // for each: its slots, kind, least and greatest code, packing
     int nextLine(int[] valid); // moves on, sets each cell's word of slots with a value; the first row, or -1
     void decode(int wanted, int[] live, Sheet sheet);
