@@ -23,8 +23,8 @@ public class Mixed {
     static final Tiling BASE = Tiling.DEFAULT;
     static final int PAGE = 16 << 10, ROUNDS = Integer.getInteger("rounds", 5);
 
-    /** CUT scans by the finer size, and cuts the longer as it reads. STORED keeps those cuts. WHOLE scans the driver's tiles, and cuts nothing. */
-    enum Road { TODAY, CUT, STORED, WHOLE }
+    /** CUT scans by the finer size, and cuts the longer as it reads. STORED keeps those cuts. WHOLE scans the driver's tiles, and cuts nothing. LONG gathers a finer driver into its partner's tiles. */
+    enum Road { TODAY, CUT, STORED, WHOLE, LONG }
 
     record Page(Object node, byte[] piece, int number) {}
 
@@ -43,7 +43,7 @@ public class Mixed {
 
     Mixed(Road road, Series driver, Series partner, int days, String match) {
         this.road = road; this.driver = driver; this.partner = partner;
-        scanned = partner == null || road == Road.WHOLE || driver.tiling().bucketMillis() <= partner.tiling().bucketMillis() ? driver.tiling() : partner.tiling();
+        scanned = road == Road.LONG ? partner.tiling() : partner == null || road == Road.WHOLE || driver.tiling().bucketMillis() <= partner.tiling().bucketMillis() ? driver.tiling() : partner.tiling();
         times = new TimeRange(Series.START, Series.START + days * Series.DAY);
         byBounds = match.contains("bounds");
         String d = driver.dataset().name(), p = partner == null ? "" : partner.dataset().name();
@@ -83,7 +83,7 @@ public class Mixed {
     Stream<Patch> read(Series of, Tile tile) {
         Dataset dataset = of.dataset();
         boolean isTimeless = dataset.schema().isTimeless(), isPartner = of == partner;
-        Halo reach = new Halo(0, byBounds ? 0 : Calendar.HOUR_MILLIS);
+        Halo reach = byBounds || !isPartner || Boolean.getBoolean("shortReach") ? Halo.NONE : dataset.halo();
         TimeRange reached = tile.period().intersection(times).widenedBy(reach.millis());
         Predicate<IngestUnit> units = unit -> isTimeless || !isPartner || !(unit instanceof IngestUnit.Step step)
                 || (byBounds ? step.bounds().overlaps(reached) : reached.contains(step.time()));
@@ -94,7 +94,7 @@ public class Mixed {
                     .filter(other -> trixel.contains(other) || HaloSupplements.areNeighbours(dataset, other, trixel, reach)).toList());
             List<TimeRange> periods = isTimeless ? List.of(TimeRange.ALWAYS) : of.tiling().bucketsOver(reached);
             long millimetres = HaloSupplements.millimetres(dataset, reach);
-            return sources.stream().flatMap(trixel -> periods.stream().flatMap(period -> patches(of, new Tile(trixel, period), units, piece -> piece)))
+            return sources.stream().filter(source -> isPartner || tile.trixel().contains(source)).flatMap(trixel -> periods.stream().flatMap(period -> patches(of, new Tile(trixel, period), units, piece -> piece)))
                     .filter(patch -> patch.isOwned() && TrixelCover.mayBeWithin(tile.trixel(), patch.extent(), millimetres));
         }
         Tile home = isTimeless || hasSecondCopy ? Tile.timeless(of.tiling().baseOf(tile).trixel()) : of.tiling().baseOf(tile);
@@ -120,7 +120,7 @@ public class Mixed {
 
     /** A hash of the answer's bits and counts. */
     long run() {
-        List<Tile> tiles = driver.pieces().keySet().stream().filter(tile -> !tile.isTimeless() && tile.period().overlaps(times)).flatMap(tile -> tilesIn(tile).stream())
+        List<Tile> tiles = driver.pieces().keySet().stream().filter(tile -> !tile.isTimeless() && tile.period().overlaps(times)).flatMap(tile -> road == Road.LONG ? Stream.of(scanned.baseOf(tile)) : tilesIn(tile).stream()).distinct()
                 .sorted(Comparator.comparing(Tile::trixel).thenComparing(Comparator.naturalOrder())).toList();
         long hash = 0;
         for (var chunk : job.chunks(scanned)) {
@@ -161,8 +161,8 @@ public class Mixed {
                 Series driver = Series.load(words[0]), partner = Series.load(words[1]);
                 int days = Integer.parseInt(words[2]);
                 rivals.put("TODAY", new Mixed(Road.TODAY, words[0].endsWith("2x4") ? driver : base(words[0]), words[1].endsWith("2x4") ? partner : base(words[1]), days, words[3]));
-                for (Road road : List.of(Road.CUT, Road.STORED, Road.WHOLE))
-                    if (System.getProperty("roads", road.name()).contains(road.name())) rivals.put(road.name(), new Mixed(road, driver, partner, days, words[3]));
+                for (Road road : List.of(Road.CUT, Road.STORED, Road.WHOLE, Road.LONG))
+                    if ((road != Road.LONG || partner.tiling().bucketMillis() > driver.tiling().bucketMillis()) && System.getProperty("roads", road.name()).contains(road.name())) rivals.put(road.name(), new Mixed(road, driver, partner, days, words[3]));
             } else for (String spec : words) rivals.put(spec, new Mixed(Road.TODAY, Series.load(spec), null, 16384, ""));
             long wanted = rivals.values().iterator().next().run();
             Map<String, double[][]> millis = new HashMap<>();

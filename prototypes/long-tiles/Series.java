@@ -14,6 +14,9 @@ import org.trixel.piece.cut.*;
 record Series(Dataset dataset, Tiling tiling, Map<Tile, List<byte[]>> pieces) {
     static final long DAY = Calendar.DAY_MILLIS, START = 16384 * DAY;
 
+    /** With -Dkm, datasets have that halo and one of a day. Use another work folder. */
+    static final long MILLIMETRES = 1_000_000L * Integer.getInteger("km", 0);
+
     record Kind(double degrees, long step, boolean isMean, int steps) {}
 
     static final Map<String, Kind> KINDS = Map.of(
@@ -33,7 +36,7 @@ record Series(Dataset dataset, Tiling tiling, Map<Tile, List<byte[]>> pieces) {
                 IntStream.range(0, 2 * rows).map(c -> -180_000_000 + micro / 2 + c * micro).toArray());
         var timing = kind.step == 0 ? Schema.Timing.TIMELESS : kind.isMean ? Schema.Timing.BOUNDED : Schema.Timing.INSTANTS;
         var schema = new Schema(grid, timing, Calendar.STANDARD, List.of(new Variable("v", "K", List.of())));
-        return new Dataset(name, schema, kind.step == 0 ? Halo.NONE : Halo.DEFAULT, Map.of());
+        return new Dataset(name, schema, kind.step == 0 ? Halo.NONE : new Halo(MILLIMETRES, Math.max(Calendar.HOUR_MILLIS, MILLIMETRES > 0 ? DAY : 0)), Map.of());
     }
 
     static Tiling tilingOf(String spec) {
