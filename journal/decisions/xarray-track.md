@@ -2,6 +2,10 @@
 
 The rule is that xarray's spelling gives xarray's answer, or raises. This page says how the client keeps it today, what was learned, and what to do next.
 
+## The shape
+
+Three prototypes are in `prototypes/xarray_shape`: the look-alike with a fallback, a subclass of `DataArray`, and a duck array. They are not yet measured.
+
 ## How the client is built
 
 A `tx.Array` is a look-alike that holds a `Query`: named formulas (`query/expression.py`) on one frame (`query/frames.py`). A frame is selected cells, or a
