@@ -15,6 +15,9 @@ class Duck(da.Array):
 
     job = axes = None
 
+    def __array_namespace__(self, **_):
+        return np
+
     def __array_ufunc__(self, ufunc, method, *operands, **options):
         plain = getattr(ufunc, method)(*bare(operands), **options)
         return stepped(ufunc.__name__, plain, lambda: cellwise(ufunc, operands))

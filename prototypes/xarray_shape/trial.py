@@ -64,18 +64,18 @@ def main(shape, *parts):
             continue
         wanted = idioms.tidy(idiom(SimpleNamespace(**data)))
         cells.RAN.clear(), cells.LACKING.clear()
-        start, built = time.process_time(), np.nan
+        start, built, lacks = time.process_time(), np.nan, ""
         try:
             result = idiom(lazy)
             built = time.process_time() - start
+            lacks = next(iter(cells.LACKING), "")
             why = idioms.difference(wanted, idioms.tidy(result))
             answer = getattr(result.data, "name", 0) if isinstance(result, idioms.xr.DataArray) else 0
-            moved = any(raw and job != answer for job, raw in cells.RAN) and (shape != "look_alike" or cells.LACKING)
+            moved = any(raw and job != answer for job, raw in cells.RAN) and (shape != "look_alike" or lacks)
             verdict = "WRONG" if why else "cells" if moved else "nodes"
         except Exception as error:
             verdict, why = "refused", f"{type(error).__name__}: {error}"
         counts[verdict] += 1
-        lacks = cells.LACKING[0] if cells.LACKING else ""
         print(f"{verdict:8}{name:26}{len(cells.RAN):4} jobs {built:5.2f} s {lacks:12} {' '.join((why or '').split())[:110]}".rstrip(), flush=True)
     print(shape, dict(counts), sorted(getattr(sys.modules.get("duck"), "TRACE", ())))
 
