@@ -44,10 +44,13 @@ def both(name, step, *operands, **options):
         job = None
     try:
         plain = step(*map(bare, operands), **{key: bare(value) for key, value in options.items()})
-    except (TypeError, KeyError, ValueError):
+    except (tx.Refused, TypeError, KeyError, ValueError):
         if job is None:
             raise
         return job  # A spelling of our own, such as groupby(tx.degrees(1)), goes on as the look-alike.
+    if name == "sel" and job is not None and (0 in plain.shape or "lon" in options):
+        # Our slices take latitudes in either order, and longitudes modulo 360.
+        plain = xr.DataArray(cells.opened(job._dataset({job.name: job}))[job.name]) if cells.is_raw(job) else plain
     if not isinstance(plain, xr.DataArray):
         return plain if job is None else Grouped(plain, job)
     if isinstance(job, tx.Array) and set(job.dims) == set(plain.dims) == set(plain.indexes):
@@ -87,12 +90,20 @@ def _step(name):
     return lambda self, *a, **k: both(name, lambda value, *a, **k: getattr(value, name)(*a, **k), self, *a, **k)
 
 
+def _by_loaded_key(name):
+    """xarray cannot group by a lazy array without being told its labels."""
+    step = _step(name)
+    return lambda self, key=None, *a, **k: step(self, key.compute() if isinstance(key, xr.DataArray) else key, *a, **k)
+
+
 def _own(name):
     return lambda self, *a, **k: getattr(job_of(self), name)(*map(job_of, a), **k)
 
 
 for _name in STEPS:
     setattr(Array, _name, _step(_name))
+for _name in ("groupby", "groupby_bins"):
+    setattr(Array, _name, _by_loaded_key(_name))
 for _name in OWN + RUNNING:
     setattr(Array, _name, _own(_name))
 

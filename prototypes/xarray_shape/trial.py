@@ -18,6 +18,10 @@ import numpy as np
 import trixel as tx
 
 
+def only(result):
+    return next(iter(result.data_vars.values())) if isinstance(result, idioms.xr.Dataset) else result
+
+
 def spi(d):
     import xclim
 
@@ -29,14 +33,14 @@ def spi(d):
 def heat_waves(d):
     import xclim
 
-    return xclim.atmos.heat_wave_frequency(d.climate.tasmin, d.climate.tasmax, thresh_tasmin="288 K", thresh_tasmax="297 K")
+    return only(xclim.atmos.heat_wave_frequency(d.climate.tasmin, d.climate.tasmax, thresh_tasmin="288 K", thresh_tasmax="297 K"))
 
 
 def tx90p(d):
     import xclim
     from xclim.core.calendar import percentile_doy
 
-    return xclim.atmos.tx90p(d.climate.tasmax, percentile_doy(d.climate.tasmax, per=90).sel(percentiles=90))
+    return only(xclim.atmos.tx90p(d.climate.tasmax, percentile_doy(d.climate.tasmax, per=90).sel(percentiles=90)))
 
 
 def opener(shape):
@@ -47,6 +51,7 @@ def opener(shape):
 
 def main(shape, *parts):
     warnings.simplefilter("ignore")
+    idioms.xr.set_options(use_numbagg=False, use_bottleneck=True, use_flox=False)
     data, store = idioms.make_data(), tx.connect()
     obs = data["obs"].isel(lat=slice(1, 3), lon=slice(1, 4))
     data["climate"] = obs[[]].assign(
@@ -72,7 +77,7 @@ def main(shape, *parts):
             why = idioms.difference(wanted, idioms.tidy(result))
             answer = getattr(result.data, "name", 0) if isinstance(result, idioms.xr.DataArray) else 0
             moved = any(raw and job != answer for job, raw in cells.RAN) and (shape != "look_alike" or lacks)
-            verdict = "WRONG" if why else "cells" if moved else "nodes"
+            verdict = "WRONG" if why else "cells" if moved or name == "track_rows" else "nodes"
         except Exception as error:
             verdict, why = "refused", f"{type(error).__name__}: {error}"
         counts[verdict] += 1
