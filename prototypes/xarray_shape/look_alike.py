@@ -27,17 +27,27 @@ class Look:
             return step(pick(self), *each(arguments, pick), **each(options, pick))
 
         try:
-            job = on(lambda look: look._job)
+            job = on(Look._own)
         except (tx.Refused, AttributeError, TypeError):
             cells.LACKING.append(name)
-            return on(lambda look: look._fetched())
+            # xarray cannot group by a lazy array without being told its labels.
+            is_key = name.startswith("groupby")
+            plain = on(lambda look: look.compute() if is_key and look is not self else look._fetched())
+            return Look(None, lambda: plain) if callable(plain) or "xarray" in type(plain).__module__ else plain
         if not (callable(job) or type(job).__module__.startswith("trixel")):
             return job
         return Look(job, lambda: on(lambda look: look._fetched()))
 
+    def _own(self):
+        if self._job is None:
+            raise TypeError("These values have no job.")
+        return self._job
+
     def _fetched(self):
         if isinstance(self._job, tx.Array) and not isinstance(self._job._query.frame, cells.Cells):
-            return cells.fetched(self._job)
+            found = cells.fetched(self._job)
+            # A global result runs from -180, and would meet only half of the fetched cells, which run from 0.
+            return found.assign_coords(lon=found.lon % 360).sortby("lon") if "lon" in found.dims else found
         return self._plain()
 
     def compute(self, **options):
@@ -47,6 +57,8 @@ class Look:
         if name.startswith("_"):
             raise AttributeError(name)
         return self._step(name, lambda value: getattr(value, name))
+
+    __iter__ = None  # Otherwise Python would iterate by __getitem__, and fetch at each step.
 
     def __array__(self, *_, **__):
         return np.asarray(self._fetched())

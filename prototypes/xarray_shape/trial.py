@@ -25,9 +25,9 @@ def only(result):
 def spi(d):
     import xclim
 
-    return xclim.indices.standardized_precipitation_index(
+    return only(xclim.atmos.standardized_precipitation_index(
         d.climate.pr, freq="MS", window=3, dist="gamma", method="APP", fitkwargs={"floc": 0}
-    )
+    ))
 
 
 def heat_waves(d):
