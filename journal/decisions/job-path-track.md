@@ -21,7 +21,7 @@ None is shown to be met yet.
 
 | part | state |
 |---|---|
-| [A timer, and no tally on the path](no-tally-on-the-path.md) | Written, and **not merged**, since its fault tests have not all run. It is the commits "Hedge a small job's scans by a timer, and wait for no loser's counts" and "Hedge no brief task while most of the others still run". |
+| [A timer, and no tally on the path](no-tally-on-the-path.md) | Written, and **not merged**, since its fault tests have not all run, and the timer may cost time at saturation. It is the commits "Hedge a small job's scans by a timer, and wait for no loser's counts" and "Hedge no brief task while most of the others still run". |
 | The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | The commit "Time the tail with a frozen, slow or restarted holder, and with no leader". It needs neither of the above. |
 | [The argument for quorum reads](quorum-reads.md) | Written, and not checked. |
 | All else | Not begun. |
@@ -49,7 +49,7 @@ The two owners share no file within a step. Anything that changes a message's me
 
 | step | files | done when |
 |---|---|---|
-| 1. Take the baseline on a quiet machine, and try the timer at saturation. | none | Every phase above has three runs of each release, in turn, on 3 x 8. The `mix` and `triple` phases lose nothing. |
+| 1. Take the baseline on a quiet machine, and try the timer at saturation. Then finish the first part's tests, and merge it. | `StragglerDetector`, `ScatterGather` | Every phase above has three runs of each release, in turn, on 3 x 8. The `mix` and `triple` phases lose nothing. |
 | 2. One view of health: serving, slow or down. Begin behind `PeerNetwork.isSuspect`, `isSilent` and `doubt`, so that callers need not change. | `FailureDetector`, `LocalHealth`, `Detours`, `Witnesses`, `AbsenceMonitor`, `GrpcNetwork` | Others confirm a verdict. It does not flap, and at most a fifth of a site is slow. Write that test first. |
 | 3. Ask slow, warming and stopping nodes last in every role. | `OutstandingRequests`, `MergerPlacement`; delete `SparedVoters` and `WarmUpNotices` | `slow` gives 0.8. |
 | 4. An allowance between sites for each attempt, 0 for a first try within the site. | `JobTrafficCounter`, `JobTrafficLedger`, `JobAccount`; delete `FinalTally` and `SelfContainedScans` | No job asks a frozen node for counts. An unheard attempt's allowance counts against the limit. |
