@@ -53,6 +53,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [An hour's ingest in the mix](decisions/hourly-ingests.md)
 - [An HTTP port that costs nothing until it is used](decisions/http-port.md)
 - [Accounting for a job's memory](decisions/job-memory.md)
+- [The job path track: where it stands, and what comes next](decisions/job-path-track.md)
 - [Labels of levels, and a partner's own position](decisions/labels-of-levels.md)
 - [Lanes: one ingest on many nodes, committed by reference](decisions/lanes.md)
 - [The index and the scrub of a large disk](decisions/large-disks.md)
@@ -66,6 +67,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Loading an archive with one command](decisions/loading-archives.md)
 - [A federation on one machine](decisions/local-cluster.md)
 - [Steps with long bounds are kept once for each trixel](decisions/long-bounds.md)
+- [Long tiles: where to start from](decisions/long-tiles-track.md)
 - [A node that has lost a route](decisions/lost-routes.md)
 - [Taking memory back from scans](decisions/memory-preemption.md)
 - [One loop for the merger](decisions/merge-attempts.md)
@@ -73,6 +75,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A timeless dataset from many files](decisions/mosaics.md)
 - [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
+- [A timer for small jobs, and no tally on their path](decisions/no-tally-on-the-path.md)
 - [Which old programs may run beside this release](decisions/old-programs.md)
 - [One verdict for each file of a load](decisions/one-verdict-for-each-file.md)
 - [Refusing overload at the door](decisions/overload.md)
@@ -84,6 +87,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [The Python client](decisions/python-client.md)
 - [Reading archives' formats with Python's libraries](decisions/python-readers.md)
 - [Exact quantiles without moving values](decisions/quantiles.md)
+- [A small job's snapshot by a quorum read](decisions/quorum-reads.md)
 - [Ratis 3.3.1, and the folder of the log](decisions/ratis-3.3.1.md)
 - [Ratis's log: a writer out of step](decisions/ratis-log.md)
 - [Reading files](decisions/readers.md)
@@ -100,6 +104,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [An operator's word after a reboot, and no empty catalog over pieces](decisions/resume.md)
 - [Reusing the work of earlier jobs](decisions/reuse.md)
 - [Rims, strips and bytes: stencils again](decisions/rims-and-strips.md)
+- [The row engine and piece format 5: where to start from](decisions/row-engine-track.md)
 - [One loop for a run of steps](decisions/run-loops.md)
 - [Scanning a run of steps at a time](decisions/run-scan.md)
 - [Saving a result as a dataset](decisions/saved-results.md)
