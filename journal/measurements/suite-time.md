@@ -143,3 +143,16 @@ In a fresh clone on 32 quiet cores, with the libraries already fetched, the whol
 - **Dividing files among workers.** Most share a federation, which each worker would start again, and some tests build on the one before.
 - **More workers, or Java beside Python.** The second was tried before, and overloaded the machine.
 - **Several JVMs for the catalog.** Its tests draw ports without a lock between processes. The node's tests got three once they had grown to three minutes.
+
+## The first whole runs of the two commands
+
+Both were from a fresh clone on 32 cores, with the libraries already fetched and with the real files.
+
+| run | builds and checks | tests | in all | processor seconds |
+|---|---|---|---|---|
+| `./trixel test`, beside other work | 323 s | 859 s | 1,182 s | 19,067 |
+| `./trixel test`, nearly alone | 175 s | 752 s | 927 s | 18,609 |
+| `./trixel test faults`, beside other work | 120 s | 554 s timed, then 1,246 s | 1,920 s | |
+
+The main part is bound by the processor, so only less work will bring it under 900 s. Its builds take a fifth. `python/` and `access/` still share no nodes.
+The timed pass ends with `test_timeouts.py`, while most cores idle. The longest other unit is the rolling upgrade, at 663 s.
