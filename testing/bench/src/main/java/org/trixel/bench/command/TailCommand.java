@@ -90,7 +90,7 @@ final class TailCommand extends StagedCommand {
         if (!System.getenv().getOrDefault("TRIXEL_URL", "").isBlank()) {
             if (phases.stream().anyMatch(TailPhase::needsLocalNodes)) {
                 throw new TrixelException(
-                        ErrorCode.BAD_ARGUMENT, "beyond_memory, freeze and kill need local nodes. Unset TRIXEL_URL.");
+                        ErrorCode.BAD_ARGUMENT, "beyond_memory and the faults need local nodes. Unset TRIXEL_URL.");
             }
             return measure(System.getenv(), Optional.empty());
         }

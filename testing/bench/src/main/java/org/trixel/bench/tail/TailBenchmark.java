@@ -27,6 +27,9 @@ public final class TailBenchmark {
     /** More than a node runs and queues for one user. */
     private static final int FLOOD_JOBS = 400;
 
+    /** Enough small jobs for a phase to have a 99th percentile. */
+    private static final int LIGHT_LOAD = 4;
+
     private static final Duration FLOOD_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -89,7 +92,9 @@ public final class TailBenchmark {
             case IDLE -> new MixSpec(mix.cores(), 0, 1, Duration.ZERO, mix.duration(), DriverPart.WHOLE, false);
             case MIX -> scaled(1, mix.duration().multipliedBy(2));
             case TRIPLE -> scaled(3, mix.duration());
-            case BEYOND_MEMORY, ONE_SITE, FLOOD, FREEZE, KILL -> mix;
+            case BEYOND_MEMORY, ONE_SITE, FLOOD, FREEZE, KILL, SLOW -> mix;
+            case LIGHT, FROZEN, RESTARTED, LEADERLESS ->
+                new MixSpec(mix.cores(), 0, LIGHT_LOAD, Duration.ZERO, mix.duration(), DriverPart.WHOLE, false);
         };
     }
 

@@ -18,11 +18,24 @@ public enum TailPhase {
     /** The catalog's leader, which also scans and has clients, freezes as the timing begins. */
     FREEZE,
     /** Likewise, it is killed. */
-    KILL;
+    KILL,
+    /** Beside the mix, a node that does not lead runs at a sixth of its speed. */
+    SLOW,
+    /** Small jobs alone, at four times their rate. The phases that follow have this load too. */
+    LIGHT,
+    /** A node that does not lead freezes. */
+    FROZEN,
+    /** A node that does not lead is stopped, and started again at once. */
+    RESTARTED,
+    /** The catalog's leader is killed. */
+    LEADERLESS;
 
     /** The others can run on any federation. */
     public boolean needsLocalNodes() {
-        return this == BEYOND_MEMORY || this == FREEZE || this == KILL;
+        return switch (this) {
+            case IDLE, MIX, TRIPLE, ONE_SITE, FLOOD, LIGHT -> false;
+            case BEYOND_MEMORY, FREEZE, KILL, SLOW, FROZEN, RESTARTED, LEADERLESS -> true;
+        };
     }
 
     @Override
