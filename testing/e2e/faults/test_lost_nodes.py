@@ -4,9 +4,11 @@ import contextlib
 import os
 from pathlib import Path
 
+import numpy as np
 import pytest
 
-from harness.weather import MAIN_JOB
+from harness.weather import MAIN_JOB, Weather
+from harness.web import Metrics
 
 
 def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weather):
@@ -28,6 +30,26 @@ def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weathe
     cluster.freeze(entry)
     federation.check(MAIN_JOB)
     assert cluster.status()["nodes_down"] == 5
+
+
+def test_a_small_job_asks_nobody_for_the_counts_of_a_frozen_holder(start_federation, seed):
+    federation = start_federation(1, 3)
+    cluster, weather = federation.cluster, Weather(np.random.default_rng(seed), federation.folder)
+    federation.load("cloud", weather.cloud(day=0))
+    federation.load("rain", weather.rain(day=0))
+    cluster.await_full_replication()
+    leader = next(node["name"] for node in cluster.status()["nodes"] if node["leader"])
+    twin, frozen = (name for name in cluster.names() if name != leader)
+    job = MAIN_JOB | {"reuse": False}
+    federation.check(job, node=leader)
+
+    def reports():
+        return Metrics(cluster, twin).total("trixel_calls_total", method="ReportTraffic")
+
+    before = reports()
+    cluster.freeze(frozen)
+    assert federation.check(job, node=leader)["retried_tasks"] > 0
+    assert reports() == before
 
 
 def test_no_replica_no_answer(federation, weather):

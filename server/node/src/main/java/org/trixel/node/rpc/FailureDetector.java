@@ -96,7 +96,7 @@ final class FailureDetector {
         sites.apply(site).sample().forEach(this::check);
     }
 
-    private void check(Member node) {
+    void check(Member node) {
         IdleTimeout last = checked.get(node);
         if (!isSuspect(node) && (last == null || last.isOver()) && beingPinged.add(node)) {
             Thread.startVirtualThread(() -> {

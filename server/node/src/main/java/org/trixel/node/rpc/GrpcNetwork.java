@@ -415,6 +415,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
+    public void doubt(Member member) {
+        if (!member.equals(self)) {
+            failures.check(member);
+        }
+    }
+
+    @Override
     public boolean isSilent(Member member) {
         NodeConnection connection = connections.get(member);
         return connection != null && connection.isSilent();

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -85,11 +86,21 @@ public final class JobTrafficCounter {
     public <Q extends MessageLite> void ask(
             Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
         count(to, control(request));
-        call(to, method, request, replies);
+        call(to, method, request, () -> false, replies);
     }
 
     /** As {@link #ask}. A scan's request may be large, so to another site it takes this node's row, in case this dies. */
     public void scan(Member to, ScanRequest request, Consumer<JobFrame> replies) {
+        scan(to, request, () -> false, replies);
+    }
+
+    /**
+     * Likewise, but if the call is broken off and {@link #staysWithinSite}, nobody asks the callee for its last row. It
+     * may well be frozen, and the job would wait for it ({@code journal/decisions/no-tally-on-the-path.md}).
+     *
+     * @param needsNoOtherSite whether the scan is sure to call no other site; asked only if the call is broken off
+     */
+    public void scan(Member to, ScanRequest request, BooleanSupplier needsNoOtherSite, Consumer<JobFrame> replies) {
         int raw = request.getCarriesList().stream().mapToInt(ByteString::size).sum();
         count(
                 to,
@@ -100,7 +111,12 @@ public final class JobTrafficCounter {
         ScanRequest sent = network.isAtThisSite(to)
                 ? request
                 : request.toBuilder().setSender(account.get().ownRow()).build();
-        call(to, PeersGrpc.getScanMethod(), sent, replies);
+        call(to, PeersGrpc.getScanMethod(), sent, () -> staysWithinSite(needsNoOtherSite), replies);
+    }
+
+    /** Whether the rows that a scan has not yet sent can have no bytes between sites. A call to another site has some. */
+    public boolean staysWithinSite(BooleanSupplier needsNoOtherSite) {
+        return crossSiteBytes() == 0 && needsNoOtherSite.getAsBoolean();
     }
 
     /** For the callee of {@link #scan}. */
@@ -112,14 +128,18 @@ public final class JobTrafficCounter {
 
     /** A gateway does not look into what it passes on, so the caller counts that hop. */
     private <Q extends MessageLite> void call(
-            Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
+            Member to,
+            MethodDescriptor<Q, JobFrame> method,
+            Q request,
+            BooleanSupplier mayGoUnheard,
+            Consumer<JobFrame> replies) {
         tellOfFirstCrossing();
         account.get().calling(to.name());
         boolean isForwarded = network.isBehindGateway(to);
         if (isForwarded) {
             countWithinSite(control(request));
         }
-        notingGaps(() -> network.stream(to, method, request, frame -> {
+        Consumer<JobFrame> hearing = frame -> {
             if (isForwarded) {
                 countWithinSite(classify(frame.toBuilder().clearUsage().clearLedger()));
             }
@@ -137,7 +157,17 @@ public final class JobTrafficCounter {
             if (!hasOnlyRows && (!frame.hasProgress() || wantsSigns)) {
                 replies.accept(frame);
             }
-        }));
+        };
+        try {
+            network.stream(to, method, request, hearing);
+        } catch (RuntimeException e) {
+            if (mayGoUnheard.getAsBoolean()) {
+                account.get().finished(to.name());
+            } else {
+                account.get().noteBrokenCall();
+            }
+            throw e;
+        }
         account.get().finished(to.name());
     }
 

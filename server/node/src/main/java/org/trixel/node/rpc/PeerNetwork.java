@@ -51,6 +51,9 @@ public interface PeerNetwork {
      */
     default <Q> void probe(Member to, MethodDescriptor<Q, ?> method, Q request) {}
 
+    /** Has a node pinged that was slow to answer, without waiting. It becomes suspect only if that fails. */
+    default void doubt(Member member) {}
+
     /** Whether the node has left a ping unanswered for a second, and so may be about to become suspect. */
     default boolean isSilent(Member member) {
         return false;

@@ -49,6 +49,8 @@ import org.trixel.protocol.rpc.TaskGroup;
 public final class ScatterGather<T> {
     private static final Logger LOG = LoggerFactory.getLogger(ScatterGather.class);
     private static final Duration PAUSE = Duration.ofMillis(300);
+    private static final Duration TIMER_TICK = Duration.ofMillis(20);
+    private static final Duration TRIP_TO_ANOTHER_SITE = Duration.ofMillis(250);
     private static final Duration SLOW_READ = Duration.ofSeconds(5);
     /** Slowness alone sends work to another site only when it has lasted this many times too long. */
     private static final int CROSS_SITE_HEDGE_FACTOR = 5;
@@ -178,12 +180,18 @@ public final class ScatterGather<T> {
     public List<T> run(Collection<T> values) {
         try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
             assignOrStrand(values.stream().map(Item::new).toList(), taskGroup);
+            Duration interval = stragglerDetector != null && stragglerDetector.areBrief() ? TIMER_TICK : PAUSE;
+            IdleTimeout pause = new IdleTimeout(PAUSE);
             while (awaitsAnswers() || !leftovers.isEmpty() || (!stranded.isEmpty() && !idleTimeout.isOver())) {
-                Attempt ended = InterruptibleWaits.poll(endings, PAUSE);
+                Attempt ended = InterruptibleWaits.poll(endings, interval);
                 if (ended == null) {
-                    askAgain(taskGroup);
+                    if (pause.isOver()) {
+                        askAgain(taskGroup);
+                        pause.progressed();
+                    }
                     hedge(taskGroup);
                 } else {
+                    pause.progressed();
                     checkNothingHalfUsed();
                     collectLeftovers(ended);
                 }
@@ -193,7 +201,7 @@ public final class ScatterGather<T> {
                 retryIfDue(taskGroup);
             }
             checkNothingHalfUsed();
-            running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onOvertaken.run());
+            running.stream().filter(attempt -> !attempt.isHedge).forEach(this::noteOvertaken);
             return stranded.stream().map(item -> item.value).toList();
         }
     }
@@ -209,6 +217,14 @@ public final class ScatterGather<T> {
                 .filter(item -> item.wasStranded)
                 .map(item -> item.value)
                 .toList();
+    }
+
+    /** Its call ends before the connection would ping the node, so a frozen one would otherwise be asked for ever. */
+    private void noteOvertaken(Attempt loser) {
+        onOvertaken.run();
+        if (loser.accepted == 0) {
+            network.doubt(loser.node);
+        }
     }
 
     private boolean awaitsAnswers() {
@@ -236,10 +252,13 @@ public final class ScatterGather<T> {
             Duration quiet = attempt.quiet
                     .elapsed()
                     .dividedBy(Math.round(network.health().factor()));
+            Duration atWork = network.isAtThisSite(attempt.node) ? quiet : quiet.minus(TRIP_TO_ANOTHER_SITE);
             if (stragglerDetector != null
+                    && attempt.nextHedge.isOver()
                     && (stragglerDetector.isLate(quiet)
-                            || (!attempt.isHedge && stragglerDetector.isInTail(quiet))
+                            || (!attempt.isHedge && stragglerDetector.isInTail(atWork))
                             || network.isSilent(attempt.node))) {
+                attempt.nextHedge = new IdleTimeout(PAUSE);
                 boolean mayCross =
                         hedgesAcrossSites && stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR));
                 List<Item> late = attempt.items.stream()
@@ -399,6 +418,9 @@ public final class ScatterGather<T> {
         final boolean isHedge;
         final Stopwatch quiet = new Stopwatch();
         final BitSet offered = new BitSet();
+
+        /** Its items may have no other holder, and must not all be looked up again at every tick. */
+        IdleTimeout nextHedge = new IdleTimeout(Duration.ZERO);
 
         @Nullable
         Throwable failure;

@@ -20,7 +20,7 @@ public final class SparedVoters {
         return isLarge(site, catalog) ? among(catalog.federation().membersAt(site), catalog) : List.of();
     }
 
-    public static boolean isLarge(String site, CatalogView catalog) {
+    private static boolean isLarge(String site, CatalogView catalog) {
         return catalog.federation().membersAt(site).size() >= MIN_NODES;
     }
 

@@ -18,6 +18,7 @@ public final class FakeNetwork implements PeerNetwork {
 
     public final RpcRoutes routes = new RpcRoutes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    final Set<Member> doubted = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
     private final RepairRateLimiter repairRateLimiter;
@@ -46,6 +47,11 @@ public final class FakeNetwork implements PeerNetwork {
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         routes.answerPeer(self(), method, request, replies);
+    }
+
+    @Override
+    public void doubt(Member member) {
+        doubted.add(member);
     }
 
     @Override

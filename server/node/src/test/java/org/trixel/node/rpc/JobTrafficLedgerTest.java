@@ -236,6 +236,31 @@ class JobTrafficLedgerTest {
     }
 
     @Test
+    void aBrokenScanThatNeedsNoOtherSiteLeavesNobodyToAsk() {
+        alive.remove(A2);
+        JobTrafficCounter merger = new JobTrafficCounter(a1, JOB);
+        assertThatThrownBy(() -> merger.scan(A2, ScanRequest.getDefaultInstance(), () -> true, _ -> {}))
+                .hasMessage("gone");
+
+        assertThat(merger.closeNamedGaps()).isTrue();
+        assertThat(reportsAsked).isEmpty();
+    }
+
+    @Test
+    void whatABrokenScanSentBetweenSitesIsAlwaysAskedFor() {
+        b1.routes.stream(PeersGrpc.getScanMethod(), PEER, (_, _, _) -> {
+            b1.reply(JOB, A1, _ -> {});
+            throw new TrixelException(ErrorCode.CANCELLED, "overtaken");
+        });
+        JobTrafficCounter merger = new JobTrafficCounter(a1, JOB);
+        assertThatThrownBy(() -> merger.scan(B1, ScanRequest.getDefaultInstance(), () -> true, _ -> {}))
+                .hasMessage("overtaken");
+
+        assertThat(merger.closeNamedGaps()).isTrue();
+        assertThat(merger.total().getCrossSite().getPartial()).isBetween(10_000L, 10_020L);
+    }
+
+    @Test
     void aJobFarFromItsLimitIsTalliedOnce() {
         for (int call = 0; call < 30; call++) {
             b1.reply(JOB, A1, _ -> {});

@@ -183,6 +183,27 @@ class ScatterGatherTest {
     }
 
     @Test
+    @Timeout(60)
+    void aSmallJobLeavesAFrozenHolderBeforeItIsLateAndHasItPinged() {
+        ScatterGather.Task<Integer> task = (node, items, answers) -> {
+            asked.add(node);
+            InterruptibleWaits.sleep(Duration.ofDays(node.equals(A1) ? 1 : 0));
+            answer(items, items.size(), answers);
+        };
+        Stopwatch waited = new Stopwatch();
+
+        List<Integer> left = new ScatterGather<>(network, replicas(), task, new IdleTimeout(Duration.ZERO), () -> {})
+                .hedgedBy(new StragglerDetector(Duration.ZERO, /* areBrief= */ true, () -> false))
+                .run(ITEMS);
+
+        assertThat(waited.elapsed()).isLessThan(Duration.ofSeconds(3));
+        assertThat(left).isEmpty();
+        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(asked).containsOnly(A1, A2);
+        assertThat(network.doubted).contains(A1);
+    }
+
+    @Test
     void aStarvedNodeWaitsLongerBeforeItHasWorkDoneTwice() {
         for (int sample = 0; sample < 200; sample++) {
             network.health.timerWasLate(Duration.ofMillis(10));

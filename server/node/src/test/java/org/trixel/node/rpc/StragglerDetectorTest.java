@@ -27,27 +27,32 @@ class StragglerDetectorTest {
     void workIsNotDoubledForManyTasksOrFewOrUnderOverload() {
         assertThat(detector(60, 53, Duration.ofSeconds(1), false).isInTail(LONG))
                 .isFalse();
-        assertThat(detector(19, 18, Duration.ofSeconds(1), false).isInTail(LONG))
-                .isFalse();
+        assertThat(detector(9, 8, Duration.ofSeconds(1), false).isInTail(LONG)).isFalse();
         assertThat(detector(60, 59, Duration.ofSeconds(1), true).isInTail(LONG)).isFalse();
     }
 
     @Test
-    void oneOfAFewUrgentTasksIsInTheTailOnceItLagsBehindTheOthersAndItsOwnShare() {
-        StragglerDetector detector = new StragglerDetector(Duration.ofSeconds(10)).urgentIf(true);
+    void aBriefTaskHasItsOwnShareUntilHalfHaveFinishedAndThenTwiceTheirMedian() {
+        StragglerDetector detector = new StragglerDetector(Duration.ofSeconds(10), /* areBrief= */ true, () -> false);
         detector.started();
         detector.started();
-        assertThat(detector.isInTail(Duration.ofMillis(750))).isFalse();
-        assertThat(detector.isInTail(Duration.ofMillis(850))).isTrue();
+        assertThat(detector.isInTail(Duration.ofMillis(570))).isFalse();
+        assertThat(detector.isInTail(Duration.ofMillis(590))).isTrue();
 
-        detector.finishedIn(Duration.ofSeconds(1));
+        detector.finishedIn(Duration.ofMillis(20));
 
-        assertThat(detector.isInTail(Duration.ofMillis(1250))).isFalse();
-        assertThat(detector.isInTail(Duration.ofMillis(1350))).isTrue();
+        assertThat(detector.isInTail(Duration.ofMillis(110))).isFalse();
+        assertThat(detector.isInTail(Duration.ofMillis(130))).isTrue();
+    }
+
+    @Test
+    void briefTasksAreNotDoubledUnderOverload() {
+        assertThat(new StragglerDetector(Duration.ZERO, /* areBrief= */ true, () -> true).isInTail(LONG))
+                .isFalse();
     }
 
     private static StragglerDetector detector(int started, int finished, Duration each, boolean allAreSlow) {
-        StragglerDetector detector = new StragglerDetector(LONG, () -> allAreSlow);
+        StragglerDetector detector = new StragglerDetector(LONG, /* areBrief= */ false, () -> allAreSlow);
         IntStream.range(0, started).forEach(_ -> detector.started());
         IntStream.range(0, finished).forEach(_ -> detector.finishedIn(each));
         return detector;
