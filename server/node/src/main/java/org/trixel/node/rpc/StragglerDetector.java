@@ -58,14 +58,18 @@ public final class StragglerDetector {
 
     /** Whether a first try is worth hedging within its site, though it may not be late yet. */
     public synchronized boolean isInTail(Duration waited) {
-        return (areBrief ? waited.compareTo(timer()) > 0 : lagsInLastTenth(waited)) && !allAreSlow.getAsBoolean();
+        return (areBrief ? isOverdue(waited) : lagsInLastTenth(waited)) && !allAreSlow.getAsBoolean();
     }
 
-    /** Until half have finished, a task is also allowed its share of the whole at a fair speed. */
-    private Duration timer() {
-        Duration usual = sorted.isEmpty() ? Duration.ZERO : median().multipliedBy(2);
-        Duration ownShare = firstWait.dividedBy((long) TIMES_THE_SLOWEST_SPEED * Math.max(1, started));
-        return MIN_TIMER.plus(halfHaveFinished() ? usual : Comparators.max(usual, ownShare));
+    /**
+     * While most tasks still run, it is the job that is slow, and not a node. A lone task has no others to go by, so it is
+     * allowed the whole job's time at a fair speed.
+     */
+    private boolean isOverdue(Duration waited) {
+        Duration overTimer = waited.minus(MIN_TIMER);
+        return halfHaveFinished()
+                ? overTimer.compareTo(median().multipliedBy(2)) > 0
+                : started == 1 && overTimer.compareTo(firstWait.dividedBy(TIMES_THE_SLOWEST_SPEED)) > 0;
     }
 
     /** Whether it is among the last tenth, and has taken a quarter longer than the slowest of the rest. */

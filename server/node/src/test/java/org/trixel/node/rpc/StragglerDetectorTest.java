@@ -32,12 +32,14 @@ class StragglerDetectorTest {
     }
 
     @Test
-    void aBriefTaskHasItsOwnShareUntilHalfHaveFinishedAndThenTwiceTheirMedian() {
+    void aBriefTaskIsHedgedWhenAloneOrBehindTheOthersButNotWhileAllAreSlow() {
         StragglerDetector detector = new StragglerDetector(Duration.ofSeconds(10), /* areBrief= */ true, () -> false);
         detector.started();
+        assertThat(detector.isInTail(Duration.ofMillis(1070))).isFalse();
+        assertThat(detector.isInTail(Duration.ofMillis(1090))).isTrue();
+
         detector.started();
-        assertThat(detector.isInTail(Duration.ofMillis(570))).isFalse();
-        assertThat(detector.isInTail(Duration.ofMillis(590))).isTrue();
+        assertThat(detector.isInTail(LONG)).isFalse();
 
         detector.finishedIn(Duration.ofMillis(20));
 
@@ -47,8 +49,9 @@ class StragglerDetectorTest {
 
     @Test
     void briefTasksAreNotDoubledUnderOverload() {
-        assertThat(new StragglerDetector(Duration.ZERO, /* areBrief= */ true, () -> true).isInTail(LONG))
-                .isFalse();
+        StragglerDetector detector = new StragglerDetector(Duration.ZERO, /* areBrief= */ true, () -> true);
+        detector.started();
+        assertThat(detector.isInTail(LONG)).isFalse();
     }
 
     private static StragglerDetector detector(int started, int finished, Duration each, boolean allAreSlow) {
