@@ -1,5 +1,6 @@
 package org.trixel.node;
 
+import org.trixel.node.health.OwnStanding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,7 +132,8 @@ public final class Node implements AutoCloseable {
                 guard,
                 heap,
                 routes));
-        own(services.startWarmUp());
+        OwnStanding standing = own(new OwnStanding(network, services.coreUse()));
+        own(services.startWarmUp(standing));
         gossip.announce(CrashReporter.recorded(dir));
         own(new InitialRetention(catalog, config.initialRetention()));
         Authenticator authenticator = new Authenticator(config.tokens(), catalog);

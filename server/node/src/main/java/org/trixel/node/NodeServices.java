@@ -1,5 +1,7 @@
 package org.trixel.node;
 
+import org.trixel.node.scheduler.CoreUse;
+import org.trixel.node.health.OwnStanding;
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.disk.PieceStore;
@@ -67,8 +69,12 @@ public final class NodeServices implements AutoCloseable {
     }
 
     /** For a node whose process is its own. */
-    AutoCloseable startWarmUp() {
-        return queries.startWarmUp();
+    AutoCloseable startWarmUp(OwnStanding standing) {
+        return queries.startWarmUp(standing::warmsUpFor);
+    }
+
+    CoreUse coreUse() {
+        return cpu.use();
     }
 
     @Override

@@ -112,6 +112,7 @@ public final class AdminServices {
                 .setClientConnections(clientConnections)
                 .setSiteSize(site.size())
                 .setPlaceInSite(Math.max(0, site.indexOf(network.self())))
+                .setSlowness((float) cpu.use().slowness())
                 .setLargeJobsWaiting(cpu.largeJobsUnderWay())
                 .build();
     }

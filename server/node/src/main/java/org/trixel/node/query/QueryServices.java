@@ -1,5 +1,8 @@
 package org.trixel.node.query;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.time.Duration;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.node.crash.CrashGuard;
@@ -15,7 +18,6 @@ import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.query.scan.HolderRole;
 import org.trixel.node.query.warm.WarmUp;
-import org.trixel.node.query.warm.WarmUpNotices;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -35,7 +37,7 @@ public final class QueryServices implements AutoCloseable {
     private final CoordinatorRole coordinator;
     private final MergerRole merger;
     private final HolderRole holder;
-    private final Supplier<WarmUp> warmUp;
+    private final Function<Consumer<Duration>, WarmUp> warmUp;
 
     public QueryServices(
             PeerNetwork network,
@@ -55,13 +57,13 @@ public final class QueryServices implements AutoCloseable {
         data.store().listen(results);
         merger = new MergerRole(network, catalog, cpu, memory, plans, limits, results);
         holder = new HolderRole(network, catalog, cpu, memory, plans, heap, data, scanLoad, results.stages(), reuse);
-        warmUp = () -> new WarmUp(
+        warmUp = avoidThisNode -> new WarmUp(
                 cpu,
                 memory.scans(),
                 data.pieces()::bytesStored,
                 holder::isScanning,
                 catalog::isReady,
-                new WarmUpNotices(network, catalog.view()));
+                avoidThisNode);
     }
 
     public void report(MetricSink metrics) {
@@ -79,8 +81,8 @@ public final class QueryServices implements AutoCloseable {
         coordinator.complete(job, work);
     }
 
-    public WarmUp startWarmUp() {
-        return warmUp.get();
+    public WarmUp startWarmUp(Consumer<Duration> avoidThisNode) {
+        return warmUp.apply(avoidThisNode);
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {

@@ -31,7 +31,6 @@ final class CallLimits {
             entry(PeersGrpc.getReportTrafficMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getKeepSummariesMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getReportJobsMethod(), Duration.ofSeconds(20)),
-            entry(PeersGrpc.getAvoidCallerMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getGiveReceiptsMethod(), Duration.ofSeconds(30)),
             entry(PeersGrpc.getStandInMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getEstimateSplitMethod(), Duration.ofMinutes(2)),

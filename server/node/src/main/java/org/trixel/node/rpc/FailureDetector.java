@@ -110,6 +110,13 @@ final class FailureDetector {
         }
     }
 
+    /** Returns once the node has answered a ping, or is suspect. */
+    void settle(Member node) {
+        if (!answers(node)) {
+            failed(node);
+        }
+    }
+
     private synchronized void awaitReturn(Member node) {
         Line line = lines.computeIfAbsent(node.site(), _ -> new Line());
         if (line.waiting.add(node) && line.pingers < PINGS_AT_ONCE_A_SITE) {

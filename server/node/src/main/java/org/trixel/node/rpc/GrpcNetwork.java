@@ -1,5 +1,10 @@
 package org.trixel.node.rpc;
 
+import org.trixel.protocol.v1.AvoidRequest;
+import org.trixel.protocol.v1.Pong;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.IntSupplier;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -65,6 +70,8 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final RepairRateLimiter repairRateLimiter;
     private final JobTrafficLedger jobTraffic = new JobTrafficLedger(this);
     private final FailureDetector failures = new FailureDetector(this::ping, this::siteFor, this::isOfInterest);
+    private final SiteHealth siteHealth = new SiteHealth(() -> site().size());
+    private final HealthNews news = new HealthNews(this, siteHealth, new OwnPings(), this::site);
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Map<Member, Dialer.CloseableChannel> briefChannels = new ConcurrentHashMap<>();
     private final Map<Member, IdleTimeout> lateNeighbours = new ConcurrentHashMap<>();
@@ -72,6 +79,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
     private volatile Predicate<Member> isVoter = _ -> false;
+    private volatile IntSupplier format = () -> 0;
     private volatile Gateways knownGateways;
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
     private volatile Predicate<String> isRevoked = _ -> false;
@@ -101,11 +109,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
                 / Math.max(1, members.get().membersAt(self.site()).size()));
         knownGateways = new Gateways(initialMembers, self);
         new CallForwarder(this, routes, this::presentMember).route();
+        news.route(routes);
     }
 
     /** The catalog needs a network to start, so the network learns of it afterwards. */
     public void follow(CatalogView catalog) {
         members = catalog::federation;
+        format = catalog::format;
         isVoter = node -> catalog.voters().contains(node);
     }
 
@@ -418,6 +428,47 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     public void doubt(Member member) {
         if (!member.equals(self)) {
             failures.check(member);
+            shareDoubt(member);
+        }
+    }
+
+    /** A node of an earlier release would refuse the news, and be suspect for that. */
+    private void shareDoubt(Member member) {
+        if (isAtThisSite(member) && format.getAsInt() >= HealthNews.FIRST_FORMAT) {
+            news.doubt(member);
+        }
+    }
+
+    @Override
+    public Standing standingOf(Member member) {
+        return isSuspect(member) || isSilent(member) ? Standing.DOWN : siteHealth.standingOf(member);
+    }
+
+    @Override
+    public void announce(AvoidRequest notice) {
+        news.announce(notice);
+    }
+
+    private List<Member> site() {
+        return members.get().membersAt(self.site());
+    }
+
+    private final class OwnPings implements HealthNews.Pings {
+        @Override
+        public boolean answersWithin(Member node, Duration time) {
+            return InterruptibleWaits.poll(pongOf(node), time) != null;
+        }
+
+        /** Stays empty if the ping fails. */
+        private BlockingQueue<Pong> pongOf(Member node) {
+            BlockingQueue<Pong> pong = new LinkedBlockingQueue<>();
+            var _ = connection(node).ping().thenAccept(pong::add);
+            return pong;
+        }
+
+        @Override
+        public void settle(Member node) {
+            failures.settle(node);
         }
     }
 
@@ -490,6 +541,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         if (!isAtThisSite(member)) {
             failures.checkSampleOf(self.site());
         } else {
+            shareDoubt(member);
             lateNeighbours.put(member, new IdleTimeout(LATE_TOGETHER));
             lateNeighbours.values().removeIf(IdleTimeout::isOver);
             if (lateNeighbours.size() >= MANY_NEIGHBOURS && isLatenessGeneral()) {

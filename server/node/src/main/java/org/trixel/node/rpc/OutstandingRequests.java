@@ -1,5 +1,6 @@
 package org.trixel.node.rpc;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
@@ -43,15 +44,16 @@ public final class OutstandingRequests {
         }
     }
 
+    /** Hedges by a timer add at most one call to so many, or a busy site would be made busier. */
+    private static final int CALLS_A_HEDGE = 20;
+
+    /** Enough for the jobs that meet a frozen node before the site has been told of it. */
+    private static final int MAX_HEDGES_SAVED = 10;
+
+    private final AtomicInteger hedgeCredit = new AtomicInteger(CALLS_A_HEDGE * MAX_HEDGES_SAVED);
     private final Map<Member, Decaying> backlogs = new ConcurrentHashMap<>();
     private final Multiset<Member> outstanding = ConcurrentHashMultiset.create();
     private final Map<Member, Decaying> waits = new ConcurrentHashMap<>();
-    private final Map<Member, IdleTimeout> avoided = new ConcurrentHashMap<>();
-
-    /** For so long from now on, the node is chosen only if all other holders are avoided too. */
-    public void avoid(Member node, Duration time) {
-        avoided.put(node, new IdleTimeout(time));
-    }
 
     /**
      * @param key decides the item's favourite
@@ -63,16 +65,10 @@ public final class OutstandingRequests {
         }
         Member favourite = holders.get(Hashing.consistentHash(key * 0x9E3779B97F4A7C15L, holders.size()));
         return holders.stream()
-                .min(Comparator.comparing(this::isAvoided)
-                        .thenComparingDouble(node -> dealt.applyAsInt(node)
+                .min(Comparator.<Member>comparingDouble(node -> dealt.applyAsInt(node)
                                 + itemsForWait(node)
                                 + outstanding.count(node) * (node.equals(favourite) ? 1 : FAVOUR))
                         .thenComparing(node -> !node.equals(favourite)));
-    }
-
-    private boolean isAvoided(Member node) {
-        IdleTimeout time = avoided.get(node);
-        return time != null && !time.isOver();
     }
 
     private double itemsForWait(Member node) {
@@ -94,6 +90,19 @@ public final class OutstandingRequests {
                 node,
                 (_, old) -> new Decaying(
                         (time.toNanos() + (old == null ? 0 : old.remembered())) / 2, HALF_LIFE_NANOS, new Stopwatch()));
+    }
+
+    void earnHedge() {
+        hedgeCredit.updateAndGet(credit -> Math.min(credit + 1, CALLS_A_HEDGE * MAX_HEDGES_SAVED));
+    }
+
+    boolean mayHedge() {
+        return hedgeCredit.get() >= CALLS_A_HEDGE;
+    }
+
+    /** Each call may be hedged by several, so the credit may fall below zero. */
+    void hedged(int calls) {
+        hedgeCredit.addAndGet(-calls * CALLS_A_HEDGE);
     }
 
     void asked(Member node, int items) {

@@ -1,5 +1,6 @@
 package org.trixel.node.rpc;
 
+import org.trixel.protocol.v1.AvoidRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
@@ -51,8 +52,33 @@ public interface PeerNetwork {
      */
     default <Q> void probe(Member to, MethodDescriptor<Q, ?> method, Q request) {}
 
-    /** Has a node pinged that was slow to answer, without waiting. It becomes suspect only if that fails. */
+    /** By this node's own calls, and by what its site has told it. */
+    default Standing standingOf(Member member) {
+        return isSuspect(member) || isSilent(member) ? Standing.DOWN : Standing.SERVING;
+    }
+
+    /** Those of the nodes that have the best {@link Standing} among them, in their order. */
+    default List<Member> fittestOf(List<Member> nodes) {
+        List<Member> fittest = new ArrayList<>(nodes.size());
+        Standing best = Standing.DOWN;
+        for (Member node : nodes) {
+            Standing standing = standingOf(node);
+            if (standing.compareTo(best) < 0) {
+                best = standing;
+                fittest.clear();
+            }
+            if (standing == best) {
+                fittest.add(node);
+            }
+        }
+        return fittest;
+    }
+
+    /** Has a node pinged that is late, without waiting. If it is silent to a second node too, its site is told. */
     default void doubt(Member member) {}
+
+    /** Tells this node's site for how long to ask it last, and waits for that. */
+    default void announce(AvoidRequest notice) {}
 
     /** Whether the node has left a ping unanswered for a second, and so may be about to become suspect. */
     default boolean isSilent(Member member) {

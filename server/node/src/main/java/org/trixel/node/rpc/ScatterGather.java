@@ -201,7 +201,7 @@ public final class ScatterGather<T> {
                 retryIfDue(taskGroup);
             }
             checkNothingHalfUsed();
-            running.stream().filter(attempt -> !attempt.isHedge).forEach(this::noteOvertaken);
+            running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onOvertaken.run());
             return stranded.stream().map(item -> item.value).toList();
         }
     }
@@ -217,14 +217,6 @@ public final class ScatterGather<T> {
                 .filter(item -> item.wasStranded)
                 .map(item -> item.value)
                 .toList();
-    }
-
-    /** Its call ends before the connection would ping the node, so a frozen one would otherwise be asked for ever. */
-    private void noteOvertaken(Attempt loser) {
-        onOvertaken.run();
-        if (loser.accepted == 0) {
-            network.doubt(loser.node);
-        }
     }
 
     private boolean awaitsAnswers() {
@@ -253,22 +245,32 @@ public final class ScatterGather<T> {
                     .elapsed()
                     .dividedBy(Math.round(network.health().factor()));
             Duration atWork = network.isAtThisSite(attempt.node) ? quiet : quiet.minus(TRIP_TO_ANOTHER_SITE);
-            if (stragglerDetector != null
-                    && attempt.nextHedge.isOver()
-                    && (stragglerDetector.isLate(quiet)
-                            || (!attempt.isHedge && stragglerDetector.isInTail(atWork))
-                            || network.isSilent(attempt.node))) {
+            if (stragglerDetector == null || !attempt.nextHedge.isOver()) {
+                continue;
+            }
+            boolean isSure = stragglerDetector.isLate(quiet)
+                    || network.standingOf(attempt.node) == Standing.DOWN;
+            if (isSure || (!attempt.isHedge && stragglerDetector.isInTail(atWork))) {
                 attempt.nextHedge = new IdleTimeout(PAUSE);
-                boolean mayCross =
-                        hedgesAcrossSites && stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR));
-                List<Item> late = attempt.items.stream()
-                        .filter(item -> !item.answered && item.askedBy.getLast() == attempt)
-                        .toList();
-                Predicate<Member> allowed =
-                        node -> !network.isSuspect(node) && (mayCross || network.isAtThisSite(node));
-                assign(late, item -> candidatesForHedge(item, allowed), taskGroup);
+                // The call may end before its connection would ping, and a frozen node would then be asked for ever.
+                network.doubt(attempt.node);
+                boolean isOnBudget = !isSure && stragglerDetector.areBrief();
+                if (!isOnBudget || outstandingRequests.mayHedge()) {
+                    int before = running.size();
+                    hedge(attempt, stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR)), taskGroup);
+                    outstandingRequests.hedged(isOnBudget ? running.size() - before : 0);
+                }
             }
         }
+    }
+
+    private void hedge(Attempt straggler, boolean isVeryLate, TaskGroup taskGroup) {
+        List<Item> late = straggler.items.stream()
+                .filter(item -> !item.answered && item.askedBy.getLast() == straggler)
+                .toList();
+        Predicate<Member> allowed =
+                node -> !network.isSuspect(node) && ((hedgesAcrossSites && isVeryLate) || network.isAtThisSite(node));
+        assign(late, item -> candidatesForHedge(item, allowed), taskGroup);
     }
 
     private void collectLeftovers(Attempt ended) {
@@ -349,7 +351,7 @@ public final class ScatterGather<T> {
             outstandingRequests
                     .choose(
                             keyOf.applyAsInt(item.value),
-                            withoutSpared(candidates.apply(item)),
+                            withoutSpared(network.fittestOf(candidates.apply(item))),
                             node -> shares.getOrDefault(node, List.of()).size())
                     .ifPresent(node ->
                             shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(item));
@@ -359,6 +361,7 @@ public final class ScatterGather<T> {
             running.add(attempt);
             if (stragglerDetector != null && !attempt.isHedge) {
                 stragglerDetector.started();
+                outstandingRequests.earnHedge();
             }
             taskGroup.start(() -> attempt.run(taskGroup));
         });

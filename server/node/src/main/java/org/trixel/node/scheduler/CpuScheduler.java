@@ -67,6 +67,7 @@ public final class CpuScheduler implements AutoCloseable {
 
     private final FairShareQueue fairShareQueue = new FairShareQueue();
     private final LargeJobCensus census = new LargeJobCensus();
+    private final CoreUse use;
     private final Semaphore smallArrivals = new Semaphore(0);
     private final List<Slice> waiting = new ArrayList<>();
     private int running;
@@ -85,6 +86,11 @@ public final class CpuScheduler implements AutoCloseable {
         this.maxAnticipation = maxAnticipation;
         this.cores = cores;
         this.nanoClock = nanoClock;
+        use = new CoreUse(nanoClock);
+    }
+
+    public CoreUse use() {
+        return use;
     }
 
     public int cores() {
@@ -238,6 +244,7 @@ public final class CpuScheduler implements AutoCloseable {
 
     private void work(Slice first) {
         for (Slice slice = first; slice != null; slice = finish(slice)) {
+            slice.threadNanos = CoreUse.threadNanos();
             YieldPoint.during(slice.work, slice::pauseIfDue);
             // A cancellation is for that slice alone.
             Thread.interrupted();
@@ -268,6 +275,7 @@ public final class CpuScheduler implements AutoCloseable {
         boolean hasCore;
         long turnBegan;
         long settledAt;
+        long threadNanos;
 
         Slice(FairShareQueue.Claim claim, long rank, Runnable work) {
             this.claim = claim;
@@ -295,6 +303,11 @@ public final class CpuScheduler implements AutoCloseable {
         void settle() {
             movedAt = nanoClock.getAsLong();
             claim.charge(movedAt - settledAt);
+            if (claim.share.isSmall() || claim.share.workClass == WorkClass.LARGE) {
+                long before = threadNanos;
+                threadNanos = CoreUse.threadNanos();
+                use.add(movedAt - settledAt, threadNanos - before);
+            }
             settledAt = movedAt;
             steps++;
             claim.share.advanced();

@@ -55,18 +55,6 @@ class OutstandingRequestsTest {
     }
 
     @Test
-    void aTwinThatWarmsUpGetsOnlyWhatNoOtherCanTake() {
-        outstandingRequests.asked(A2, 1000);
-        outstandingRequests.avoid(A1, Duration.ofMinutes(1));
-
-        assertThat(deal(0, 100)).containsOnly(A2);
-        assertThat(outstandingRequests.choose(0, List.of(A1), _ -> 0)).contains(A1);
-
-        outstandingRequests.avoid(A1, Duration.ZERO);
-        assertThat(deal(0, 100)).containsOnly(A1);
-    }
-
-    @Test
     void shortWaitsMoveNoItemFromItsFavourite() {
         List<Member> before = deal(0, 100);
 

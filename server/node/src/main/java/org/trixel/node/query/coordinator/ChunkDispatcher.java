@@ -1,5 +1,6 @@
 package org.trixel.node.query.coordinator;
 
+import org.trixel.node.rpc.Standing;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -37,7 +38,7 @@ final class ChunkDispatcher {
     /** A chunk of a fine map has few tiles, and its merge is serial. */
     private static final int CORES_A_CHUNK = 2;
 
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
     private static final Duration LONG_SILENCE = Duration.ofSeconds(2);
@@ -199,6 +200,7 @@ final class ChunkDispatcher {
             while (!race.isWonWithin(CHECK_INTERVAL)) {
                 if (!isHedged
                         && (stragglerDetector.isLate(taken.elapsed())
+                                || isDown(standIns.first())
                                 || (remote.isPresent() && !areKept && isRemoteLate(taken)))) {
                     isHedged = true;
                     race.start(() -> askInTurn(
@@ -214,6 +216,11 @@ final class ChunkDispatcher {
         }
         stragglerDetector.finishedIn(taken.elapsed());
         longestNanos.accumulateAndGet(taken.elapsed().toNanos(), Math::max);
+    }
+
+    /** It is asked only of a chunk that is not done at once. A stopping merger may yet finish, and a frozen one never. */
+    private boolean isDown(Member merger) {
+        return !merger.equals(network.self()) && network.isAtThisSite(merger) && network.standingOf(merger) == Standing.DOWN;
     }
 
     /** Other sites may hold most of the chunks under way, and yet the job must never depend on them. */

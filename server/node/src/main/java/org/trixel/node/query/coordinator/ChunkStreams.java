@@ -214,7 +214,7 @@ record ChunkStreams(
     }
 
     private MergerPlacement placement(JobPlan plan, boolean isResumed) {
-        return MergerPlacement.of(plan, isResumed, network.self(), catalog, limits, siteOffload, nearLimit);
+        return MergerPlacement.of(plan, isResumed, network, catalog, limits, siteOffload, nearLimit);
     }
 
     static JobShare shareOf(JobPlan plan) {

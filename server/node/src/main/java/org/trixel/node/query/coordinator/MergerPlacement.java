@@ -1,5 +1,7 @@
 package org.trixel.node.query.coordinator;
 
+import org.trixel.node.rpc.PeerNetwork;
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,20 +30,22 @@ import org.trixel.protocol.v1.MergeRequest;
  * @param wholeSites if the chunks should each be computed within one site, the nodes of each other site
  * @param quieterMerger for each chunk, a node at another site to try first, if any
  * @param ableSites if the job has {@link SiteBoundWork}, the sites that hold its tiles at the moment
+ * @param fittest picks those of the owners that are asked. The turn of any other passes to the next.
  */
 record MergerPlacement(
         Member self,
         List<Member> owners,
         Optional<Collection<List<Member>>> wholeSites,
         Supplier<Optional<Member>> quieterMerger,
-        Optional<Supplier<Set<String>>> ableSites) {
+        Optional<Supplier<Set<String>>> ableSites,
+        UnaryOperator<List<Member>> fittest) {
     /** For a job that any site can merge. */
     MergerPlacement(
             Member self,
             List<Member> owners,
             Optional<Collection<List<Member>>> wholeSites,
             Supplier<Optional<Member>> quieterMerger) {
-        this(self, owners, wholeSites, quieterMerger, Optional.empty());
+        this(self, owners, wholeSites, quieterMerger, Optional.empty(), nodes -> nodes);
     }
 
     /** On what terms a merger is asked. */
@@ -69,11 +73,12 @@ record MergerPlacement(
     static MergerPlacement of(
             JobPlan plan,
             boolean isResumed,
-            Member self,
+            PeerNetwork network,
             CatalogView catalog,
             JobLimits limits,
             SiteOffload offload,
             NearLimitPolicy nearLimit) {
+        Member self = network.self();
         Federation federation = catalog.federation();
         boolean isCached = plan.record().getDetached();
         Member home = federation.member(plan.record().getHome());
@@ -100,7 +105,9 @@ record MergerPlacement(
                         ? Optional.of(sitesBesides(first.site(), federation))
                         : Optional.empty(),
                 () -> mayOffload ? offload.mergerFor(plan.estimate()) : Optional.empty(),
-                bound.parts().isEmpty() ? Optional.empty() : Optional.of(() -> bound.sitesIn(catalog.tileMap())));
+                bound.parts().isEmpty() ? Optional.empty() : Optional.of(() -> bound.sitesIn(catalog.tileMap())),
+                // A slow owner still has its chunk sooner than another could compute it.
+                isCached || plan.stage().isPresent() ? nodes -> nodes : network::fittestOf);
     }
 
     /**
@@ -110,7 +117,7 @@ record MergerPlacement(
     MergerPlacement forLeftovers(int firstChunk) {
         List<Member> others = new ArrayList<>(owners);
         others.remove(firstChunk % owners.size());
-        return others.isEmpty() ? this : new MergerPlacement(self, others, wholeSites, quieterMerger, ableSites);
+        return others.isEmpty() ? this : new MergerPlacement(self, others, wholeSites, quieterMerger, ableSites, fittest);
     }
 
     /** @param remote a node at another site whose turn it is, if any. Only finished blocks may cross for it. */
@@ -128,7 +135,7 @@ record MergerPlacement(
     private List<Candidates> list(int turn, Optional<Member> quieter) {
         // This node is the last resort: if it fails, so does the client's call.
         List<Member> near = Stream.concat(
-                        rotated(owners, turn).stream().takeWhile(node -> !node.equals(self)), Stream.of(self))
+                        fittest.apply(rotated(owners, turn)).stream().takeWhile(node -> !node.equals(self)), Stream.of(self))
                 .toList();
         List<Candidates> list = new ArrayList<>();
         quieter.ifPresent(node ->

@@ -48,6 +48,10 @@ final class StandInMergers {
         terms = given == MergerPlacement.Terms.ANYWHERE ? MergerPlacement.Terms.OFFLOADED : given;
     }
 
+    Member first() {
+        return first;
+    }
+
     MergerPlacement.Terms terms() {
         return terms;
     }

@@ -53,12 +53,6 @@ public final class MergeService {
         aheadChunks = new AheadChunks(node, plans, results, maxAheadStandstill);
     }
 
-    /** For so long, scans go to the holder's twins where they can. */
-    void avoid(Member holder, Duration time) {
-        node.smallJobRequests().avoid(holder, time);
-        node.largeJobRequests().avoid(holder, time);
-    }
-
     public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {
         JobTrafficCounter traffic =
                 new JobTrafficCounter(node.network(), request.getJob().getId());

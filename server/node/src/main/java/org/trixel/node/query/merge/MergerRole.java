@@ -44,10 +44,6 @@ public final class MergerRole {
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {
-        routes.stream(PeersGrpc.getAvoidCallerMethod(), PEER, forPeers((holder, request, replies) -> {
-            merges.avoid(holder, Duration.ofMillis(request.getMillis()));
-            replies.accept(Empty.getDefaultInstance());
-        }));
         routes.stream(
                 PeersGrpc.getMergeMethod(),
                 PEER,

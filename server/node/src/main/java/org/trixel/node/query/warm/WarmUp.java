@@ -53,7 +53,7 @@ public final class WarmUp implements AutoCloseable {
     private long bytesSeen;
     private boolean wasLoaded;
 
-    /** @param avoidThisNode tells the site's mergers for how long, and replaces what it told them before */
+    /** @param avoidThisNode has the site told for how long, in place of what it was told before */
     public WarmUp(
             CpuScheduler cpu,
             MemoryBudget memory,
@@ -93,11 +93,8 @@ public final class WarmUp implements AutoCloseable {
             }
             rehearse();
         } else {
-            // At a large site the notices take about as long as the warm-up.
-            try (TaskGroup notices = new TaskGroup(1)) {
-                notices.start(() -> avoidThisNode.accept(MAX_AVOIDED));
-                rehearse();
-            }
+            avoidThisNode.accept(MAX_AVOIDED);
+            rehearse();
         }
         // Even if it was not avoided, since this opens the connections that its first large job needs.
         avoidThisNode.accept(Duration.ZERO);

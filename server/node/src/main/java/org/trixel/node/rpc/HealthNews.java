@@ -1,0 +1,187 @@
+package org.trixel.node.rpc;
+
+import static org.trixel.node.auth.AccessRole.PEER;
+import static org.trixel.node.rpc.RpcRoutes.forPeers;
+
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.AvoidRequest;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SilenceReport;
+
+/**
+ * Keeps the {@link SiteHealth} of a site's nodes alike, with no heartbeats: a healthy site sends nothing. A node that
+ * finds another silent reports it to that one's <em>witness</em>, the next in the site's list. If the witness gets no
+ * answer either, it tells the site, so one node does that however many report. The verdict stands at each node only until
+ * its own ping has been answered or has failed. All else a node says of itself. Thread-safe.
+ */
+final class HealthNews {
+    static final int FIRST_FORMAT = 9;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HealthNews.class);
+
+    /** For the reporter, and then again for the witness. Together they outlast a collector's pause. */
+    private static final Duration PATIENCE = Duration.ofMillis(200);
+
+    private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(1);
+
+    /** Each verdict costs the site a round of pings, also if it is of a node that only pauses often. */
+    private static final Duration BETWEEN_VERDICTS = Duration.ofSeconds(5);
+
+    private static final Duration STALL_LIMIT = Duration.ofSeconds(20);
+    private static final Duration WITNESS_LIMIT = Duration.ofMillis(500);
+    private static final int WITNESSES_TRIED = 3;
+
+    /** Cold code on one core would interleave a whole site's handshakes, and finish none in time. */
+    private static final int NOTICES_AT_ONCE = 3;
+
+    private static final int URGENT_CALLS_AT_ONCE = 16;
+
+    /** This node's own pings. */
+    interface Pings {
+        boolean answersWithin(Member node, Duration time);
+
+        /** Returns once the node has answered, or has become suspect. */
+        void settle(Member node);
+    }
+
+    private final PeerNetwork network;
+    private final SiteHealth table;
+    private final Pings pings;
+    private final Supplier<List<Member>> site;
+    private final Map<Member, IdleTimeout> checked = new ConcurrentHashMap<>();
+    private final Map<Member, IdleTimeout> witnessed = new ConcurrentHashMap<>();
+
+    HealthNews(PeerNetwork network, SiteHealth table, Pings pings, Supplier<List<Member>> site) {
+        this.network = network;
+        this.table = table;
+        this.pings = pings;
+        this.site = site;
+    }
+
+    void route(RpcRoutes routes) {
+        routes.stream(PeersGrpc.getAvoidCallerMethod(), PEER, forPeers((caller, notice, replies) -> {
+            table.heard(caller, notice);
+            replies.accept(Empty.getDefaultInstance());
+        }));
+        routes.unary(PeersGrpc.getReportSilenceMethod(), PEER, report -> {
+            site.get().stream()
+                    .filter(node -> node.name().equals(report.getNode()) && isOpenToDoubt(node))
+                    .forEach(report.getIsConfirmed() ? this::believe : this::witness);
+            return Empty.getDefaultInstance();
+        });
+    }
+
+    /** Returns when the site has been told. It also opens the connections that this node's first large job needs. */
+    void announce(AvoidRequest notice) {
+        tellSite(
+                PeersGrpc.getAvoidCallerMethod(),
+                notice,
+                site.get(),
+                notice.getIsStopping() ? URGENT_CALLS_AT_ONCE : NOTICES_AT_ONCE);
+    }
+
+    /** For a node of this site that was late. It does not wait. */
+    void doubt(Member node) {
+        if (isOpenToDoubt(node) && network.standingOf(node) != Standing.DOWN && isDue(checked, node, BETWEEN_CHECKS)) {
+            Thread.startVirtualThread(() -> {
+                if (isSilent(node) && table.hasRoomForSilence()) {
+                    report(node);
+                }
+            });
+        }
+    }
+
+    private boolean isOpenToDoubt(Member node) {
+        return !node.equals(network.self()) && !network.isSuspect(node);
+    }
+
+    private void report(Member node) {
+        SilenceReport report = SilenceReport.newBuilder().setNode(node.name()).build();
+        var _ = from(node, site.get()).stream()
+                .filter(other -> !other.equals(node) && !other.equals(network.self()))
+                .filter(other -> network.standingOf(other) != Standing.DOWN)
+                .limit(WITNESSES_TRIED)
+                .anyMatch(witness -> tell(witness, PeersGrpc.getReportSilenceMethod(), report, WITNESS_LIMIT));
+    }
+
+    private void witness(Member node) {
+        if (!isDue(witnessed, node, BETWEEN_CHECKS)) {
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            if (isSilent(node) && table.hasRoomForSilence()) {
+                witnessed.put(node, new IdleTimeout(BETWEEN_VERDICTS));
+                LOG.info("Node {} is silent, and is asked last until it answers", node);
+                tellSite(
+                        PeersGrpc.getReportSilenceMethod(),
+                        SilenceReport.newBuilder()
+                                .setNode(node.name())
+                                .setIsConfirmed(true)
+                                .build(),
+                        site.get().stream().filter(other -> !other.equals(node)).toList(),
+                        URGENT_CALLS_AT_ONCE);
+            }
+        });
+    }
+
+    private void believe(Member node) {
+        if (table.beginSilence(node)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    pings.settle(node);
+                } finally {
+                    table.endSilence(node);
+                }
+            });
+        }
+    }
+
+    private boolean isSilent(Member node) {
+        return !pings.answersWithin(node, network.health().stretch(PATIENCE));
+    }
+
+    private static boolean isDue(Map<Member, IdleTimeout> pauses, Member node, Duration pause) {
+        IdleTimeout next = new IdleTimeout(pause);
+        return pauses.merge(node, next, (last, _) -> last.isOver() ? next : last).equals(next);
+    }
+
+    private <Q> void tellSite(MethodDescriptor<Q, Empty> method, Q news, List<Member> nodes, int callsAtOnce) {
+        try (TaskGroup calls = new TaskGroup(callsAtOnce)) {
+            // When all nodes do this at once, each is then called by few at a time.
+            from(network.self(), nodes).stream()
+                    .filter(node -> !network.isSuspect(node))
+                    .forEach(node -> calls.start(() -> tell(node, method, news, STALL_LIMIT)));
+            calls.awaitAll();
+        }
+    }
+
+    private <Q> boolean tell(Member node, MethodDescriptor<Q, Empty> method, Q news, Duration stallLimit) {
+        try {
+            var _ = network.call(node, method, news, stallLimit);
+            return true;
+        } catch (TrixelException _) {
+            // It is only a hint.
+            return false;
+        }
+    }
+
+    private static List<Member> from(Member first, List<Member> nodes) {
+        List<Member> rotated = new ArrayList<>(nodes);
+        Collections.rotate(rotated, -nodes.indexOf(first));
+        return rotated;
+    }
+}

@@ -1,0 +1,95 @@
+package org.trixel.node.rpc;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.AvoidRequest;
+
+/**
+ * This node's copy of its site's table of {@link Standing}s, which {@link HealthNews} fills. That a node is warming up
+ * or stopping is a fact. That it is silent or slow is a <em>verdict</em>, which may be wrong, or true of all. So as in
+ * outlier ejection, verdicts count against a fifth of the site at most, and every copy picks the same nodes. See {@code
+ * journal/decisions/site-health.md}. Thread-safe.
+ */
+final class SiteHealth {
+    private static final int NODES_A_VERDICT = 5;
+
+    /** What a node has said of itself. It lapses, since the node may die, or its next word be lost. */
+    private record Notice(Member node, AvoidRequest said, IdleTimeout lease) {
+        boolean isVerdict() {
+            return said.getSlowness() > 0 && !lease.isOver();
+        }
+    }
+
+    private static final Comparator<Member> BY_NAME = Comparator.comparing(Member::name);
+    private static final Comparator<Notice> SLOWEST_FIRST = Comparator.<Notice>comparingDouble(
+                    notice -> -notice.said.getSlowness())
+            .thenComparing(Notice::node, BY_NAME);
+
+    private final IntSupplier siteSize;
+    private final Map<Member, Notice> notices = new ConcurrentHashMap<>();
+    private final Set<Member> silent = ConcurrentHashMap.newKeySet();
+
+    SiteHealth(IntSupplier siteSize) {
+        this.siteSize = siteSize;
+    }
+
+    Standing standingOf(Member node) {
+        if (silent.contains(node)) {
+            long before = silent.stream()
+                    .filter(other -> BY_NAME.compare(other, node) < 0)
+                    .count();
+            if (before < maxVerdicts()) {
+                return Standing.DOWN;
+            }
+        }
+        Notice notice = notices.get(node);
+        if (notice == null) {
+            return Standing.SERVING;
+        }
+        if (notice.lease.isOver()) {
+            notices.remove(node, notice);
+            return Standing.SERVING;
+        }
+        if (notice.said.getIsStopping()) {
+            return Standing.DOWN;
+        }
+        return !notice.isVerdict() || verdictsBefore(notice) < maxVerdicts() ? Standing.SLOW : Standing.SERVING;
+    }
+
+    private long verdictsBefore(Notice notice) {
+        return silent.size()
+                + notices.values().stream()
+                        .filter(other -> other.isVerdict() && SLOWEST_FIRST.compare(other, notice) < 0)
+                        .filter(other -> !silent.contains(other.node))
+                        .count();
+    }
+
+    /** A site of fewer than five nodes may still do without one. */
+    private int maxVerdicts() {
+        return Math.max(1, siteSize.getAsInt() / NODES_A_VERDICT);
+    }
+
+    /** Replaces what the node said before. */
+    void heard(Member node, AvoidRequest said) {
+        notices.put(node, new Notice(node, said, new IdleTimeout(Duration.ofMillis(said.getMillis()))));
+    }
+
+    boolean hasRoomForSilence() {
+        return silent.size() < maxVerdicts();
+    }
+
+    /** Returns whether that is news. */
+    boolean beginSilence(Member node) {
+        return silent.add(node);
+    }
+
+    void endSilence(Member node) {
+        silent.remove(node);
+    }
+}
