@@ -218,6 +218,9 @@ public interface Catalog extends AutoCloseable {
         return true;
     }
 
+    /** For a node that is about to stop. If it leads, has another voter elected, and waits a few seconds at most. */
+    default void handOver() {}
+
     /** Always the same object, which moves forward with the log. */
     CatalogView view();
 

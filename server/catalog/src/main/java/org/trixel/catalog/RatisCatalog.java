@@ -254,6 +254,11 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
+    public void handOver() {
+        node.voter().filter(RaftVoter::leads).ifPresent(membership::handOver);
+    }
+
+    @Override
     public boolean leads() {
         return node.voter().filter(RaftVoter::leads).isPresent();
     }

@@ -1,6 +1,5 @@
 package org.trixel.node;
 
-import org.trixel.node.health.OwnStanding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +24,8 @@ import org.trixel.node.auth.RemovalsService;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.health.GracefulStop;
+import org.trixel.node.health.OwnStanding;
 import org.trixel.node.ingest.ScratchFolder;
 import org.trixel.node.maintenance.gc.BallastFiles;
 import org.trixel.node.maintenance.gc.InitialRetention;
@@ -57,6 +58,7 @@ public final class Node implements AutoCloseable {
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
     private @Nullable NodeAccess access;
+    private @Nullable GracefulStop gracefulStop;
 
     private Node() {}
 
@@ -166,6 +168,7 @@ public final class Node implements AutoCloseable {
                     wanScheduler.report(sink);
                     server.report(sink);
                 });
+        gracefulStop = new GracefulStop(standing::stops, catalog::handOver, routes::refuseJobs, guard::hasJobs);
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
     }
 
@@ -181,6 +184,13 @@ public final class Node implements AutoCloseable {
     /** Blocks until the node is closed, or throws the reason why it cannot go on. */
     public void awaitStop() {
         InterruptibleWaits.join(stopped);
+    }
+
+    /** Hands its work to others, within seconds. It is to be closed next. */
+    public synchronized void handOver() {
+        if (gracefulStop != null && !parts.isEmpty()) {
+            gracefulStop.run();
+        }
     }
 
     /** Needed only to free ports and files: a node may be killed at any moment. */

@@ -1,7 +1,5 @@
 package org.trixel.node;
 
-import org.trixel.node.scheduler.CoreUse;
-import org.trixel.node.health.OwnStanding;
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.disk.PieceStore;
@@ -10,6 +8,7 @@ import org.trixel.node.auth.Permissions;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.export.ExportService;
+import org.trixel.node.health.OwnStanding;
 import org.trixel.node.ingest.IngestServices;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.metrics.MetricSink;
@@ -20,6 +19,7 @@ import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.save.SaveService;
+import org.trixel.node.scheduler.CoreUse;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.piece.cut.ScratchSpace;

@@ -34,6 +34,7 @@ import org.trixel.simulation.scenario.Overlaps;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
 import org.trixel.simulation.scenario.SharedEntries;
+import org.trixel.simulation.scenario.SilentNodes;
 import org.trixel.simulation.scenario.Summaries;
 import org.trixel.simulation.scenario.TimelessSplits;
 import org.trixel.simulation.scenario.WideSites;
@@ -117,6 +118,7 @@ class SimulationTest {
             Map.entry("fourth", FourthSite.class),
             Map.entry("summaries", Summaries.class),
             Map.entry("detours", Detours.class),
+            Map.entry("silent", SilentNodes.class),
             Map.entry("wide", WideSites.class),
             Map.entry("shared", SharedEntries.class),
             Map.entry("bulk", BulkIngests.class),
@@ -345,6 +347,15 @@ class SimulationTest {
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains("stripe refused", "stripe fell silent", "head cut off from its branch");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void aSiteIsToldOnceOfAFrozenNodeAndNeverOfALostRoute() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, SilentNodes.class).play(seeds(System.getProperty("seeds", "1-3")), 1);
+        assertThat(outcomes).extracting(Outcome::failure).containsOnly("");
+        assertThat(outcomes).flatMap(outcome -> outcome.tally().keySet()).contains("report not confirmed");
     }
 
     @Test

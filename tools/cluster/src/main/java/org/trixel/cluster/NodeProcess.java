@@ -46,6 +46,7 @@ public final class NodeProcess {
     /** All work under way now fails, in the libraries too. That is no news, and would bury the lines before it. */
     private static void stop(Node node) {
         LoggerFactory.getLogger(NodeProcess.class).info("The node is stopping.");
+        node.handOver();
         Logging.end();
         node.close();
     }

@@ -163,6 +163,17 @@ public final class MembershipManager implements AutoCloseable {
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
     }
 
+    /** For any thread. If it fails, the voters elect a leader as they do after a death. */
+    public void handOver(RaftVoter leader) {
+        try {
+            voterAssignment.handOver(leader);
+        } catch (InterruptedException _) {
+            throw TrixelException.interrupted();
+        } catch (IOException e) {
+            LOG.warn("The lead was not handed over: {}", e.getMessage());
+        }
+    }
+
     /** To be called in a loop, by a thread other than that of {@link #step}, which may be waiting for the disk. */
     public void stopRatisOnFailedDisk() throws InterruptedException {
         if (diskHasFailed.getAsBoolean()) {

@@ -29,6 +29,7 @@ import org.trixel.catalog.v1.Testimony;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -58,6 +59,9 @@ final class VoterAssignment {
 
     /** A site that loses the lead again and again, as with a bad link, is given it no more often than this. */
     private static final Duration PAUSE_AFTER_MOVE = Duration.ofMinutes(10);
+
+    /** A live follower answers a heartbeat more often. */
+    private static final Duration LATELY = Duration.ofSeconds(1);
 
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
@@ -221,6 +225,26 @@ final class VoterAssignment {
                 .flatMap(site -> followers.stream()
                         .filter(seat -> nodeOf(seat).site().equals(site))
                         .findFirst());
+    }
+
+    /** For any thread. The nearest sound voter gets the lead, so that it stays at this site if it can. */
+    void handOver(RaftVoter leader) throws InterruptedException, IOException {
+        Map<VoterSeat, Duration> silences = leader.silences();
+        List<VoterSeat> nearestFirst = leader.seats().stream()
+                .filter(silences::containsKey)
+                .sorted(Comparator.comparing((VoterSeat seat) ->
+                                requireNonNull(silences.get(seat)).compareTo(LATELY) > 0)
+                        .thenComparing(
+                                seat -> !nodeOf(seat).site().equals(node.self().site())))
+                .toList();
+        for (VoterSeat seat : nearestFirst) {
+            Description answer = peers.describe(List.of(nodeOf(seat))).get(nodeOf(seat));
+            if (answer != null && isFitToLead(seat, answer)) {
+                LOG.info("Transferring leadership to {}, since this node stops.", seat.id());
+                var _ = InterruptibleWaits.join(leader.transferLeadership(seat).exceptionally(_ -> false));
+                return;
+            }
+        }
     }
 
     private boolean isFitToLead(VoterSeat seat, Description answer) {

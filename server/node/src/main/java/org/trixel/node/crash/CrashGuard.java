@@ -104,6 +104,11 @@ public final class CrashGuard {
                 run(jobOf.apply(request), ageOf.apply(request), () -> handler.handle(caller, request, replies));
     }
 
+    /** Whether a call of any job is being answered. */
+    public synchronized boolean hasJobs() {
+        return !active.isEmpty();
+    }
+
     void run(String job, Runnable work) {
         run(job, Duration.ZERO, work);
     }

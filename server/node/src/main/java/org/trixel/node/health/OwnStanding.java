@@ -104,8 +104,9 @@ public final class OwnStanding implements AutoCloseable {
             TaskGroup.tryEach(
                     sample,
                     PING_LIMIT,
-                    node -> heard.add((double) network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())
-                            .getSlowness()));
+                    node -> heard.add(
+                            (double) network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())
+                                    .getSlowness()));
             return heard.stream().filter(slowness -> slowness > 0).toList();
         }
 

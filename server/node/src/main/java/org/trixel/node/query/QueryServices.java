@@ -1,9 +1,8 @@
 package org.trixel.node.query;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.time.Duration;
-import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
@@ -58,12 +57,7 @@ public final class QueryServices implements AutoCloseable {
         merger = new MergerRole(network, catalog, cpu, memory, plans, limits, results);
         holder = new HolderRole(network, catalog, cpu, memory, plans, heap, data, scanLoad, results.stages(), reuse);
         warmUp = avoidThisNode -> new WarmUp(
-                cpu,
-                memory.scans(),
-                data.pieces()::bytesStored,
-                holder::isScanning,
-                catalog::isReady,
-                avoidThisNode);
+                cpu, memory.scans(), data.pieces()::bytesStored, holder::isScanning, catalog::isReady, avoidThisNode);
     }
 
     public void report(MetricSink metrics) {

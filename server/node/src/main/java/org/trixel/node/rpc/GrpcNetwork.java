@@ -1,10 +1,5 @@
 package org.trixel.node.rpc;
 
-import org.trixel.protocol.v1.AvoidRequest;
-import org.trixel.protocol.v1.Pong;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.function.IntSupplier;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -14,13 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +34,13 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.StallLimit;
 import org.trixel.protocol.v1.AskAllRequest;
+import org.trixel.protocol.v1.AvoidRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.ForwardRequest;
 import org.trixel.protocol.v1.ForwardedReply;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
 
 /**
  * The {@link PeerNetwork} over gRPC. It connects to any node of this site, but at other sites only to this node's {@link

@@ -156,7 +156,8 @@ final class HealthNews {
 
     private static boolean isDue(Map<Member, IdleTimeout> pauses, Member node, Duration pause) {
         IdleTimeout next = new IdleTimeout(pause);
-        return pauses.merge(node, next, (last, _) -> last.isOver() ? next : last).equals(next);
+        return pauses.merge(node, next, (last, _) -> last.isOver() ? next : last)
+                .equals(next);
     }
 
     private <Q> void tellSite(MethodDescriptor<Q, Empty> method, Q news, List<Member> nodes, int callsAtOnce) {

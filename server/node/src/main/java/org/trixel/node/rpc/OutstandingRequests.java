@@ -1,6 +1,5 @@
 package org.trixel.node.rpc;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
@@ -10,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**

@@ -1,6 +1,5 @@
 package org.trixel.node.rpc;
 
-import org.trixel.protocol.v1.AvoidRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
@@ -18,6 +17,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.v1.AvoidRequest;
 
 /**
  * How a node calls the other nodes, and itself: blocking RPCs, and a failure detector's hint about which nodes are

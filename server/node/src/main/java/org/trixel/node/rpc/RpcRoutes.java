@@ -13,6 +13,8 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.auth.AuthInterceptor;
@@ -31,6 +33,7 @@ public final class RpcRoutes {
     private volatile IntSupplier clientConnections = () -> 0;
 
     private volatile Consumer<Principal> callerCheck = _ -> {};
+    private volatile boolean refusesJobs;
     private volatile CallObserver observer = (_, _, _) -> {};
 
     /** Answers one request. It runs on its own thread, which is interrupted if the caller goes away. */
@@ -121,6 +124,11 @@ public final class RpcRoutes {
         callerCheck = check;
     }
 
+    /** For a node that is about to stop. Clients take their jobs to another. */
+    public void refuseJobs() {
+        refusesJobs = true;
+    }
+
     public void observeCalls(CallObserver observer) {
         this.observer = observer;
     }
@@ -164,6 +172,11 @@ public final class RpcRoutes {
         SingleRequest<Q, R> single = singleRequest(method);
         observer.observe(method, () -> {
             single.route().role().check(caller);
+            if (refusesJobs
+                    && single.route().requestClass() == RequestClass.JOB
+                    && !(caller instanceof Principal.Peer)) {
+                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "This node is stopping.");
+            }
             Consumer<R> checked = single.route().isChange()
                     ? replies
                     : reply -> {

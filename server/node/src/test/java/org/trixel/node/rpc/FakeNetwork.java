@@ -2,6 +2,7 @@ package org.trixel.node.rpc;
 
 import io.grpc.MethodDescriptor;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ public final class FakeNetwork implements PeerNetwork {
 
     public final RpcRoutes routes = new RpcRoutes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    public final Map<Member, Standing> standings = new ConcurrentHashMap<>();
     final Set<Member> doubted = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
@@ -47,6 +49,11 @@ public final class FakeNetwork implements PeerNetwork {
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         routes.answerPeer(self(), method, request, replies);
+    }
+
+    @Override
+    public Standing standingOf(Member member) {
+        return standings.getOrDefault(member, PeerNetwork.super.standingOf(member));
     }
 
     @Override

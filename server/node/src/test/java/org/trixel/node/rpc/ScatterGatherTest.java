@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.node.scheduler.Threads;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -201,6 +202,45 @@ class ScatterGatherTest {
         assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThat(asked).containsOnly(A1, A2);
         assertThat(network.doubted).contains(A1);
+    }
+
+    @Test
+    void aSlowHolderIsAskedLastAtItsSiteButBeforeAnyOtherSite() {
+        network.standings.put(A1, Standing.SLOW);
+        assertThat(run(Duration.ZERO, (_, items, answers) -> answer(items, items.size(), answers)))
+                .isEmpty();
+        assertThat(asked).containsOnly(A2);
+
+        asked.clear();
+        network.suspects.add(A2);
+        assertThat(run(Duration.ZERO, (_, items, answers) -> answer(items, items.size(), answers)))
+                .isEmpty();
+        assertThat(asked).containsOnly(A1);
+    }
+
+    @Test
+    @Timeout(60)
+    void theTimerHedgesOnlyWithinItsBudgetButANodeThatIsDownIsAlwaysLeft() {
+        OutstandingRequests requests = new OutstandingRequests();
+        requests.hedged(100);
+        ScatterGather.Task<Integer> task = (node, items, answers) -> {
+            if (node.equals(A1)) {
+                Threads.until(() -> network.doubted.contains(A1));
+                InterruptibleWaits.sleep(Duration.ofMillis(200));
+                counted.add(used.size() + " before the verdict");
+                network.standings.put(A1, Standing.DOWN);
+                InterruptibleWaits.sleep(Duration.ofDays(1));
+            }
+            answer(items, items.size(), answers);
+        };
+
+        List<Integer> left = new ScatterGather<>(network, replicas(), task, new IdleTimeout(Duration.ZERO), () -> {})
+                .hedgedBy(new StragglerDetector(Duration.ZERO, /* areBrief= */ true, () -> false))
+                .balancedBy(requests, item -> item)
+                .run(ITEMS);
+
+        assertThat(left).isEmpty();
+        assertThat(counted).containsExactly("20 before the verdict");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.trixel.node.query.coordinator;
 
-import org.trixel.node.rpc.Standing;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.Standing;
 import org.trixel.node.rpc.StragglerDetector;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -220,7 +220,9 @@ final class ChunkDispatcher {
 
     /** It is asked only of a chunk that is not done at once. A stopping merger may yet finish, and a frozen one never. */
     private boolean isDown(Member merger) {
-        return !merger.equals(network.self()) && network.isAtThisSite(merger) && network.standingOf(merger) == Standing.DOWN;
+        return !merger.equals(network.self())
+                && network.isAtThisSite(merger)
+                && network.standingOf(merger) == Standing.DOWN;
     }
 
     /** Other sites may hold most of the chunks under way, and yet the job must never depend on them. */

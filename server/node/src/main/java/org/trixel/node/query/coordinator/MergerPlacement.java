@@ -1,7 +1,5 @@
 package org.trixel.node.query.coordinator;
 
-import org.trixel.node.rpc.PeerNetwork;
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.view.CatalogView;
@@ -18,6 +17,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.OneSitePolicy;
 import org.trixel.node.query.plan.SiteBoundWork;
+import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.SparedVoters;
 import org.trixel.protocol.v1.MergeRequest;
 
@@ -117,7 +117,9 @@ record MergerPlacement(
     MergerPlacement forLeftovers(int firstChunk) {
         List<Member> others = new ArrayList<>(owners);
         others.remove(firstChunk % owners.size());
-        return others.isEmpty() ? this : new MergerPlacement(self, others, wholeSites, quieterMerger, ableSites, fittest);
+        return others.isEmpty()
+                ? this
+                : new MergerPlacement(self, others, wholeSites, quieterMerger, ableSites, fittest);
     }
 
     /** @param remote a node at another site whose turn it is, if any. Only finished blocks may cross for it. */
@@ -135,7 +137,8 @@ record MergerPlacement(
     private List<Candidates> list(int turn, Optional<Member> quieter) {
         // This node is the last resort: if it fails, so does the client's call.
         List<Member> near = Stream.concat(
-                        fittest.apply(rotated(owners, turn)).stream().takeWhile(node -> !node.equals(self)), Stream.of(self))
+                        fittest.apply(rotated(owners, turn)).stream().takeWhile(node -> !node.equals(self)),
+                        Stream.of(self))
                 .toList();
         List<Candidates> list = new ArrayList<>();
         quieter.ifPresent(node ->

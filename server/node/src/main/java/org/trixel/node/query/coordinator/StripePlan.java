@@ -27,7 +27,8 @@ record StripePlan(ChunkSet own, List<Stripe> others) {
         int count = chunks.missingCount();
         int ownersAStripe = Math.ceilDiv(owners.size(), MAX_STRIPES);
         List<Member> nodes = Stream.concat(
-                        Stream.of(network.self()), network.fittestOf(owners).stream().filter(node -> !network.isSuspect(node)))
+                        Stream.of(network.self()),
+                        network.fittestOf(owners).stream().filter(node -> !network.isSuspect(node)))
                 .distinct()
                 .limit(Math.min(Math.ceilDiv(owners.size(), ownersAStripe), count / MIN_CHUNKS_A_STRIPE))
                 .toList();

@@ -14,7 +14,6 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
-import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /** Builds the node's role as a merger, which computes chunks of results, and registers its RPC. */

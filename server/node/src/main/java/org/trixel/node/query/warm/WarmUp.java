@@ -12,7 +12,6 @@ import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.protocol.rpc.TaskGroup;
 
 /**
  * Runs the {@link SampleJobs} until the JIT has compiled the scanners, which are dozens of times slower before that. It

@@ -28,6 +28,23 @@ class MergerPlacementTest {
     }
 
     @Test
+    void theTurnOfASlowOwnerPassesToTheNextAndASlowCoordinatorIsTheLastResort() {
+        MergerPlacement placement = new MergerPlacement(
+                OWNERS.getFirst(),
+                OWNERS.subList(0, 4),
+                Optional.empty(),
+                Optional::empty,
+                Optional.empty(),
+                nodes -> nodes.stream()
+                        .filter(node -> OWNERS.indexOf(node) % 2 == 1)
+                        .toList());
+
+        assertThat(IntStream.range(0, 4).map(chunk -> OWNERS.indexOf(firstAsked(placement, chunk))))
+                .containsExactly(1, 1, 3, 3);
+        assertThat(placement.forChunk(0, Optional.empty()).getFirst().mergers()).endsWith(OWNERS.getFirst());
+    }
+
+    @Test
     void aLoneOwnerTakesItsOwnLeftovers() {
         assertThat(firstAsked(among(OWNERS.subList(0, 1)).forLeftovers(3), 3)).isEqualTo(OWNERS.getFirst());
     }

@@ -1,0 +1,71 @@
+package org.trixel.node.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.v1.AvoidRequest;
+
+class SiteHealthTest {
+    private static List<Member> site(int size) {
+        return IntStream.range(0, size)
+                .mapToObj(node -> new Member("a" + node, "a", "localhost", 1, 2))
+                .toList();
+    }
+
+    private static AvoidRequest.Builder forAnHour() {
+        return AvoidRequest.newBuilder().setMillis(3_600_000);
+    }
+
+    @Test
+    void verdictsCountAgainstAFifthAtMostAndEveryCopyPicksTheSameNodes() {
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            List<Member> site = site(random.nextInt(3, 100));
+            List<Consumer<SiteHealth>> news = new ArrayList<>();
+            for (int verdict = random.nextInt(2 * site.size()); verdict > 0; verdict--) {
+                Member node = site.get(random.nextInt(site.size()));
+                AvoidRequest slow =
+                        forAnHour().setSlowness(3 + site.indexOf(node) % 4).build();
+                news.add(random.nextInt(8) == 0 ? table -> table.beginSilence(node) : table -> table.heard(node, slow));
+            }
+            List<Standing> first = standingsAfter(news, site);
+            Collections.shuffle(news, random);
+
+            assertThat(standingsAfter(news, site)).isEqualTo(first);
+            assertThat(site.size() - Collections.frequency(first, Standing.SERVING))
+                    .isBetween(Math.min(1, news.size()), Math.max(1, site.size() / 5));
+        }
+    }
+
+    private static List<Standing> standingsAfter(List<Consumer<SiteHealth>> news, List<Member> site) {
+        SiteHealth table = new SiteHealth(site::size);
+        news.forEach(each -> each.accept(table));
+        return site.stream().map(table::standingOf).toList();
+    }
+
+    @Test
+    void theSilentCountFirstAndThenTheSlowestAndFactsTakeNoRoom() {
+        List<Member> site = site(10);
+        SiteHealth table = new SiteHealth(site::size);
+        table.heard(site.get(0), forAnHour().setSlowness(3).build());
+        table.heard(site.get(1), forAnHour().setSlowness(9).build());
+        table.beginSilence(site.get(2));
+        table.heard(site.get(3), forAnHour().build());
+        table.heard(site.get(4), forAnHour().setIsStopping(true).build());
+
+        assertThat(site.stream().limit(5).map(table::standingOf))
+                .containsExactly(Standing.SERVING, Standing.SLOW, Standing.DOWN, Standing.SLOW, Standing.DOWN);
+
+        table.endSilence(site.get(2));
+        table.heard(site.get(3), AvoidRequest.getDefaultInstance());
+        assertThat(site.stream().limit(4).map(table::standingOf))
+                .containsExactly(Standing.SLOW, Standing.SLOW, Standing.SERVING, Standing.SERVING);
+    }
+}
