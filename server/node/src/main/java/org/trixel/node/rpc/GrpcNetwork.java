@@ -139,6 +139,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
+    public int format() {
+        return format.getAsInt();
+    }
+
+    @Override
     public Member self() {
         return self;
     }
@@ -434,7 +439,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     /** A node of an earlier release would refuse the news, and be suspect for that. */
     private void shareDoubt(Member member) {
-        if (isAtThisSite(member) && format.getAsInt() >= HealthNews.FIRST_FORMAT) {
+        if (isAtThisSite(member) && format() >= HealthNews.FIRST_FORMAT) {
             news.doubt(member);
         }
     }

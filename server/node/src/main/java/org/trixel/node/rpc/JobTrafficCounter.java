@@ -16,12 +16,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.LedgerRow;
+import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.Traffic;
@@ -54,6 +56,11 @@ public final class JobTrafficCounter {
     /** Where to report the first bytes between sites, until that is done. */
     private final AtomicReference<@Nullable Consumer<JobFrame.Builder>> toTellOfCrossing = new AtomicReference<>();
 
+    private final Allowance allowance;
+
+    /** The number that the caller has given this call, if it began with no allowance. */
+    private volatile long attempt;
+
     /** For work that is no job's, and has no limit. */
     public JobTrafficCounter(PeerNetwork network) {
         this(network, "");
@@ -63,6 +70,7 @@ public final class JobTrafficCounter {
     public JobTrafficCounter(PeerNetwork network, String job) {
         this.network = network;
         this.job = job;
+        allowance = new Allowance(network);
         account = job.isEmpty()
                 ? Suppliers.ofInstance(new JobAccount())
                 : () -> network.jobTraffic().account(job);
@@ -85,22 +93,23 @@ public final class JobTrafficCounter {
      */
     public <Q extends MessageLite> void ask(
             Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
+        allowance.obtain();
         count(to, control(request));
-        call(to, method, request, () -> false, replies);
+        call(to, method, request, () -> true, replies);
+    }
+
+    /** As {@link #ask}, for a chunk that no other call will compute on its behalf. */
+    public void merge(Member to, MergeRequest request, Consumer<JobFrame> replies) {
+        count(to, control(request));
+        attempt(
+                to,
+                PeersGrpc.getMergeMethod(),
+                number -> request.toBuilder().setAttempt(number).build(),
+                replies);
     }
 
     /** As {@link #ask}. A scan's request may be large, so to another site it takes this node's row, in case this dies. */
     public void scan(Member to, ScanRequest request, Consumer<JobFrame> replies) {
-        scan(to, request, () -> false, replies);
-    }
-
-    /**
-     * Likewise, but if the call is broken off and {@link #staysWithinSite}, nobody asks the callee for its last row. It
-     * may well be frozen, and the job would wait for it ({@code journal/decisions/no-tally-on-the-path.md}).
-     *
-     * @param needsNoOtherSite whether the scan is sure to call no other site; asked only if the call is broken off
-     */
-    public void scan(Member to, ScanRequest request, BooleanSupplier needsNoOtherSite, Consumer<JobFrame> replies) {
         int raw = request.getCarriesList().stream().mapToInt(ByteString::size).sum();
         count(
                 to,
@@ -111,16 +120,38 @@ public final class JobTrafficCounter {
         ScanRequest sent = network.isAtThisSite(to)
                 ? request
                 : request.toBuilder().setSender(account.get().ownRow()).build();
-        call(to, PeersGrpc.getScanMethod(), sent, () -> staysWithinSite(needsNoOtherSite), replies);
+        attempt(
+                to,
+                PeersGrpc.getScanMethod(),
+                number -> sent.toBuilder().setAttempt(number).build(),
+                replies);
     }
 
-    /** Whether the rows that a scan has not yet sent can have no bytes between sites. A call to another site has some. */
-    public boolean staysWithinSite(BooleanSupplier needsNoOtherSite) {
-        return crossSiteBytes() == 0 && needsNoOtherSite.getAsBoolean();
+    /** Within the site, the callee begins with no {@link Allowance}. */
+    private <Q extends MessageLite> void attempt(
+            Member to, MethodDescriptor<Q, JobFrame> method, LongFunction<Q> numbered, Consumer<JobFrame> replies) {
+        if (!network.isAtThisSite(to) || network.format() < Allowance.FIRST_FORMAT) {
+            allowance.obtain();
+            call(to, method, numbered.apply(0), () -> true, replies);
+            return;
+        }
+        Allowance.Attempts attempts = network.jobTraffic().attempts;
+        long number = attempts.begin(allowance);
+        try {
+            call(to, method, numbered.apply(number), () -> attempts.end(number), replies);
+        } finally {
+            var _ = attempts.end(number);
+        }
+    }
+
+    /** For the callee of {@link #merge}. */
+    public void received(MergeRequest request) {
+        attempt = request.getAttempt();
     }
 
     /** For the callee of {@link #scan}. */
     public void received(ScanRequest request) {
+        attempt = request.getAttempt();
         if (request.hasSender()) {
             account.get().witness(request.getSender());
         }
@@ -131,7 +162,7 @@ public final class JobTrafficCounter {
             Member to,
             MethodDescriptor<Q, JobFrame> method,
             Q request,
-            BooleanSupplier mayGoUnheard,
+            BooleanSupplier mayHaveCrossed,
             Consumer<JobFrame> replies) {
         tellOfFirstCrossing();
         account.get().calling(to.name());
@@ -161,10 +192,10 @@ public final class JobTrafficCounter {
         try {
             network.stream(to, method, request, hearing);
         } catch (RuntimeException e) {
-            if (mayGoUnheard.getAsBoolean()) {
-                account.get().finished(to.name());
-            } else {
+            if (mayHaveCrossed.getAsBoolean()) {
                 account.get().noteBrokenCall();
+            } else {
+                account.get().finished(to.name());
             }
             throw e;
         }
@@ -189,7 +220,7 @@ public final class JobTrafficCounter {
         return repliesHeard.get();
     }
 
-    /** Wraps the replies to a caller, so that each is counted and carries the latest rows. Any thread may send. */
+    /** Follows {@code received}. Wraps the replies to a caller, so that each is counted and carries the latest rows. Any thread may send. */
     public Consumer<JobFrame.Builder> replyingTo(Member caller, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new OneAtATime<>(frame -> {
             Traffic traffic = classify(frame.clearUsage().clearLedger());
@@ -199,6 +230,9 @@ public final class JobTrafficCounter {
             ScopedValue.where(ON_UNSENT, bytes -> refund(traffic, bytes))
                     .run(() -> notingGaps(() -> replies.accept(reply)));
         });
+        if (attempt != 0) {
+            allowance.isUpTo(caller, attempt);
+        }
         if (network.isAtThisSite(caller)) {
             toTellOfCrossing.set(out);
         }
@@ -216,7 +250,9 @@ public final class JobTrafficCounter {
     /** A call that answered for less than it was asked may have sent more after its last reply. */
     public void countRetry() {
         countOvertaken();
-        noteGap();
+        if (allowance.isObtained()) {
+            noteGap();
+        }
     }
 
     /** A call that lost to a hedged request has either sent all its rows, or is broken off, which names its callee. So it needs no tally. */
@@ -282,6 +318,7 @@ public final class JobTrafficCounter {
     private void count(Member to, Traffic traffic) {
         if (!network.isAtThisSite(to)) {
             checkState(traffic.getRaw() == 0, "Raw cells may not go to %s, which is at another site", to);
+            allowance.obtain();
             if (!job.isEmpty()) {
                 notingGaps(() -> network.jobTraffic().charge(job, traffic));
             }

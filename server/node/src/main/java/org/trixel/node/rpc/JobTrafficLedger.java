@@ -21,6 +21,8 @@ import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.AllowanceRequest;
+import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.LedgerRow;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Traffic;
@@ -32,7 +34,7 @@ import org.trixel.protocol.v1.Usage;
  * The one count of each job's bytes, kept as a replicated counter with a row for each node (a state-based CRDT). A node
  * writes in its own row all that it sends for the job, whichever call or coordinator that is for. Rows travel with the
  * replies to the job's calls, so when those have ended the coordinator has them all. If a call was broken off, its
- * callee is asked for its rows. If that has died, a <em>tally</em> asks all nodes. Of a node that has died, the last row
+ * callee is asked for its rows, unless it had no {@link Allowance}. If that has died, a <em>tally</em> asks all nodes. Of a node that has died, the last row
  * that anyone heard stands.
  *
  * <p>It holds a job to the limit on bytes between sites, at the sender. A node sends its row to the job's
@@ -57,6 +59,8 @@ public final class JobTrafficLedger {
             .concurrencyLevel(1)
             .maximumSize(MAX_JOBS)
             .build(CacheLoader.from(JobAccount::new));
+
+    final Allowance.Attempts attempts = new Allowance.Attempts();
 
     private volatile Limit limit = new Limit(Long.MAX_VALUE, _ -> {}, List::of);
 
@@ -89,6 +93,12 @@ public final class JobTrafficLedger {
         }
         JobAccount account = accounts.getIfPresent(request.getJob());
         return account == null ? TrafficReport.getDefaultInstance() : account.report(request.getWantsAll());
+    }
+
+    /** Serves {@code GrantAllowance}. */
+    public Empty grant(AllowanceRequest request) {
+        attempts.grant(request.getAttempt());
+        return Empty.getDefaultInstance();
     }
 
     /** As the bookkeeper. From half the limit on, each entry waits for a tally, which it shares with others that wait. */

@@ -137,6 +137,11 @@ public interface PeerNetwork {
         return Map.of();
     }
 
+    /** The federation's, which every node understands. */
+    default int format() {
+        return 0;
+    }
+
     RepairRateLimiter repairRateLimiter();
 
     JobTrafficLedger jobTraffic();

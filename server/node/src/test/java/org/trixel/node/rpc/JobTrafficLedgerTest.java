@@ -39,6 +39,7 @@ class JobTrafficLedgerTest {
 
     private final Map<Member, Node> alive = new ConcurrentHashMap<>();
     private final List<Member> reportsAsked = new CopyOnWriteArrayList<>();
+    private int format = Allowance.FIRST_FORMAT;
     private final Node a1 = new Node(A1);
     private final Node a2 = new Node(A2);
     private final Node b1 = new Node(B1);
@@ -55,11 +56,17 @@ class JobTrafficLedgerTest {
             this.self = self;
             ledger.enforce(new JobLimits(Long.MAX_VALUE, LIMIT).among(() -> List.of(A1, A2, B1, B2)));
             routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
+            routes.unary(PeersGrpc.getGrantAllowanceMethod(), PEER, ledger::grant);
             routes.stream(
                     PeersGrpc.getScanMethod(),
                     PEER,
                     RpcRoutes.forPeers((caller, _, replies) -> reply(JOB, caller, replies)));
             alive.put(self, this);
+        }
+
+        @Override
+        public int format() {
+            return format;
         }
 
         void reply(String job, Member caller, Consumer<JobFrame> replies) {
@@ -236,14 +243,63 @@ class JobTrafficLedgerTest {
     }
 
     @Test
-    void aBrokenScanThatNeedsNoOtherSiteLeavesNobodyToAsk() {
+    void aBrokenScanThatHadNoAllowanceLeavesNobodyToAsk() {
         alive.remove(A2);
         JobTrafficCounter merger = new JobTrafficCounter(a1, JOB);
-        assertThatThrownBy(() -> merger.scan(A2, ScanRequest.getDefaultInstance(), () -> true, _ -> {}))
+        assertThatThrownBy(() -> merger.scan(A2, ScanRequest.getDefaultInstance(), _ -> {}))
                 .hasMessage("gone");
+        merger.countRetry();
 
         assertThat(merger.closeNamedGaps()).isTrue();
         assertThat(reportsAsked).isEmpty();
+    }
+
+    @Test
+    void aCalleeOfAnEarlierReleaseAsksForNoAllowanceAndSoIsAskedForItsRows() {
+        format = Allowance.FIRST_FORMAT - 1;
+        alive.remove(A2);
+        JobTrafficCounter merger = new JobTrafficCounter(a1, JOB);
+        assertThatThrownBy(() -> merger.scan(A2, ScanRequest.getDefaultInstance(), _ -> {}))
+                .hasMessage("gone");
+
+        assertThat(merger.closeNamedGaps()).isFalse();
+    }
+
+    /** Its replies are lost. */
+    private static JobTrafficCounter serving(Node node, Member caller, ScanRequest request) {
+        JobTrafficCounter traffic = new JobTrafficCounter(node, JOB);
+        traffic.received(request);
+        var _ = traffic.replyingTo(caller, _ -> {});
+        return traffic;
+    }
+
+    @Test
+    void whatTheCalleeOfACalleeBroughtFromAnotherSiteIsAskedForThoughNoReplyToldOfIt() {
+        a2.routes.stream(PeersGrpc.getScanMethod(), PEER, RpcRoutes.forPeers((caller, request, _) -> {
+            serving(a2, caller, request).scan(caller.equals(A1) ? A2 : B1, request, _ -> {});
+            throw new TrixelException(ErrorCode.CANCELLED, "overtaken");
+        }));
+        JobTrafficCounter coordinator = new JobTrafficCounter(a1, JOB);
+        assertThatThrownBy(() -> coordinator.scan(A2, ScanRequest.getDefaultInstance(), _ -> {}))
+                .hasMessage("overtaken");
+
+        assertThat(coordinator.closeNamedGaps()).isTrue();
+        assertThat(coordinator.total().getCrossSite().getPartial()).isBetween(10_000L, 10_020L);
+    }
+
+    @Test
+    void aCalleeThatWasGivenUpOnCanNoLongerCallAnotherSite() {
+        List<JobTrafficCounter> thawed = new CopyOnWriteArrayList<>();
+        a2.routes.stream(PeersGrpc.getScanMethod(), PEER, RpcRoutes.forPeers((caller, request, _) -> {
+            thawed.add(serving(a2, caller, request));
+            throw new TrixelException(ErrorCode.CANCELLED, "overtaken");
+        }));
+        assertThatThrownBy(() -> new JobTrafficCounter(a1, JOB).scan(A2, ScanRequest.getDefaultInstance(), _ -> {}))
+                .hasMessage("overtaken");
+
+        assertThatThrownBy(() -> thawed.getFirst().scan(B1, ScanRequest.getDefaultInstance(), _ -> {}))
+                .hasMessageContaining("Nobody waits");
+        assertThat(thawed.getFirst().crossSiteBytes()).isZero();
     }
 
     @Test
@@ -253,7 +309,7 @@ class JobTrafficLedgerTest {
             throw new TrixelException(ErrorCode.CANCELLED, "overtaken");
         });
         JobTrafficCounter merger = new JobTrafficCounter(a1, JOB);
-        assertThatThrownBy(() -> merger.scan(B1, ScanRequest.getDefaultInstance(), () -> true, _ -> {}))
+        assertThatThrownBy(() -> merger.scan(B1, ScanRequest.getDefaultInstance(), _ -> {}))
                 .hasMessage("overtaken");
 
         assertThat(merger.closeNamedGaps()).isTrue();

@@ -240,8 +240,7 @@ final class ChunkDispatcher {
             return false;
         }
         try (var _ = room.get()) {
-            traffic.ask(
-                    merger, PeersGrpc.getMergeMethod(), standIns.terms().applyTo(once), ChunkWatch.onProbation(frames));
+            call(merger, standIns.terms().applyTo(once), ChunkWatch.onProbation(frames));
             return true;
         } catch (TrixelException e) {
             TrixelException.throwIfInterrupted();
@@ -302,8 +301,7 @@ final class ChunkDispatcher {
         }
         Stopwatch silence = new Stopwatch();
         try (var _ = room.get()) {
-            traffic.ask(
-                    merger, PeersGrpc.getMergeMethod(), terms.applyTo(request), frames.andThen(_ -> silence.restart()));
+            call(merger, terms.applyTo(request), frames.andThen(_ -> silence.restart()));
             return Next.NOTHING;
         } catch (TrixelException e) {
             Next next = after(e.code(), merger, terms, silence.elapsed()).orElseThrow(() -> e);
@@ -316,6 +314,15 @@ final class ChunkDispatcher {
             }
             traffic.countRetry();
             return next;
+        }
+    }
+
+    /** A chunk that is kept is computed apart from the calls that wait for it. */
+    private void call(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
+        if (areKept) {
+            traffic.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
+        } else {
+            traffic.merge(merger, request, frames);
         }
     }
 

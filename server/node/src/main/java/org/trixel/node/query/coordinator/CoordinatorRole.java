@@ -107,6 +107,7 @@ public final class CoordinatorRole implements AutoCloseable {
                 .checkedBy(JobRequests::check);
         routes.unary(PeersGrpc.getReportJobsMethod(), PEER, coordinator.states()::report);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
+        routes.unary(PeersGrpc.getGrantAllowanceMethod(), PEER, ledger::grant);
     }
 
     /** Lists a job as running during some work that it is not done without, and as failed if that throws. */

@@ -56,6 +56,7 @@ public final class MergeService {
     public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {
         JobTrafficCounter traffic =
                 new JobTrafficCounter(node.network(), request.getJob().getId());
+        traffic.received(request);
         Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         // Nobody waits for a chunk that is only kept.
         try (ProgressSigns signs = ProgressSigns.toPeer(node.cpu()::steps, request.getKeepOnly() ? _ -> {} : out)) {

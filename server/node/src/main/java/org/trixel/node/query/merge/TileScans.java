@@ -1,6 +1,5 @@
 package org.trixel.node.query.merge;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
@@ -10,7 +9,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.TooManyGroups;
@@ -47,9 +45,6 @@ final class TileScans {
     private final JobTrafficCounter traffic;
     private final Optional<HeavyPartners> heavyPartners;
 
-    /** A small job does not wait for the last counts of a scan that can have sent nothing to another site. */
-    private final Supplier<Boolean> mayEndUnheard;
-
     TileScans(MergerResources node, MergeOrder order, Chunk chunk, JobTrafficCounter traffic) {
         this.node = node;
         this.order = order;
@@ -59,7 +54,6 @@ final class TileScans {
         heavyPartners = HeavyPartners.of(
                 plan, chunk, node.catalog(), node.network().self().site());
         scansAtSite = order.staysAtSite() || SiteBoundWork.scansRawValues(plan);
-        mayEndUnheard = Suppliers.memoize(() -> order.share().isSmall() && SelfContainedScans.of(plan, chunk));
     }
 
     Chunk chunk() {
@@ -139,17 +133,9 @@ final class TileScans {
                     answers.accept(items, () -> use.accept(partial, Lists.transform(items, tiles::get)));
                 });
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
-        return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), this::countRetry)
+        return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
                 .whenOvertaken(traffic::countOvertaken)
                 .hedgedBy(new StragglerDetector(lateAfter, order.share().isSmall(), node.cpu()::isOverloaded));
-    }
-
-    private void countRetry() {
-        if (traffic.staysWithinSite(mayEndUnheard::get)) {
-            traffic.countOvertaken();
-        } else {
-            traffic.countRetry();
-        }
     }
 
     private static ScanRequest withCarries(ScanRequest template, List<Carry> carries, List<Tile> tiles) {
@@ -165,7 +151,7 @@ final class TileScans {
         ScanRequest request = template.toBuilder()
                 .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                 .build();
-        traffic.scan(holder, request, mayEndUnheard::get, frame -> {
+        traffic.scan(holder, request, frame -> {
             node.smallJobRequests().reported(holder, frame.getScansUnderWay());
             node.largeJobRequests().reported(holder, frame.getScansUnderWay());
             if (frame.hasProgress()) {
