@@ -12,6 +12,9 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.SilenceReport;
 import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.oracle.Archive;
+import org.trixel.simulation.oracle.Change;
+import org.trixel.simulation.oracle.Question;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
