@@ -32,7 +32,7 @@ def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weathe
     assert cluster.status()["nodes_down"] == 5
 
 
-def test_a_small_job_asks_nobody_for_the_counts_of_a_frozen_holder(start_federation, seed):
+def test_no_job_asks_for_the_counts_of_a_frozen_holder_and_a_stopping_leader_hands_over(start_federation, seed):
     federation = start_federation(1, 3)
     cluster, weather = federation.cluster, Weather(np.random.default_rng(seed), federation.folder)
     federation.load("cloud", weather.cloud(day=0))
@@ -50,6 +50,13 @@ def test_a_small_job_asks_nobody_for_the_counts_of_a_frozen_holder(start_federat
     cluster.freeze(frozen)
     assert federation.check(job, node=leader)["retried_tasks"] > 0
     assert reports() == before
+
+    cluster.thaw(frozen)
+    cluster.await_full_replication()
+    leader = next(node["name"] for node in cluster.status()["nodes"] if node["leader"])
+    cluster.stop(leader)
+    assert cluster.times_logged("since this node stops") == 1
+    federation.check(job)
 
 
 def test_no_replica_no_answer(federation, weather):

@@ -165,6 +165,7 @@ public final class Node implements AutoCloseable {
                 sink -> {
                     metrics.report(sink);
                     services.report(sink);
+                    standing.report(sink, catalog.view().federation().membersAt(self.site()));
                     wanScheduler.report(sink);
                     server.report(sink);
                 });

@@ -2,12 +2,15 @@ package org.trixel.node.health;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.federation.Member;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.Standing;
 import org.trixel.node.scheduler.CoreUse;
 import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -73,6 +76,23 @@ public final class OwnStanding implements AutoCloseable {
                     .setSlowness((float) slowness)
                     .build());
         }
+    }
+
+    public void report(MetricSink metrics, List<Member> site) {
+        for (Standing standing : Standing.values()) {
+            metrics.gauge(
+                    "trixel_site_nodes",
+                    "The nodes of this site, as this node judges them.",
+                    site.stream()
+                            .filter(node -> network.standingOf(node) == standing)
+                            .count(),
+                    "standing",
+                    standing.name().toLowerCase(Locale.ROOT));
+        }
+        metrics.gauge(
+                "trixel_slowness_percent",
+                "The time for which jobs hold a core, in percent of the processor time that they get.",
+                Math.round(100 * cores.slowness()));
     }
 
     /** The node's last word. Returns when the site has been told. */

@@ -24,7 +24,7 @@ import org.trixel.protocol.v1.SilenceReport;
 
 /**
  * Keeps the {@link SiteHealth} of a site's nodes alike, with no heartbeats: a healthy site sends nothing. A node that
- * finds another silent reports it to that one's <em>witness</em>, the next in the site's list. If the witness gets no
+ * finds another silent reports it to that one's <em>confirmer</em>, the next in the site's list. If the confirmer gets no
  * answer either, it tells the site, so one node does that however many report. The verdict stands at each node only until
  * its own ping has been answered or has failed. All else a node says of itself. Thread-safe.
  */
@@ -33,7 +33,7 @@ final class HealthNews {
 
     private static final Logger LOG = LoggerFactory.getLogger(HealthNews.class);
 
-    /** For the reporter, and then again for the witness. Together they outlast a collector's pause. */
+    /** For the reporter, and then again for the confirmer. Together they outlast a collector's pause. */
     private static final Duration PATIENCE = Duration.ofMillis(200);
 
     private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(1);
@@ -42,8 +42,8 @@ final class HealthNews {
     private static final Duration BETWEEN_VERDICTS = Duration.ofSeconds(5);
 
     private static final Duration STALL_LIMIT = Duration.ofSeconds(20);
-    private static final Duration WITNESS_LIMIT = Duration.ofMillis(500);
-    private static final int WITNESSES_TRIED = 3;
+    private static final Duration CONFIRMER_LIMIT = Duration.ofMillis(500);
+    private static final int CONFIRMERS_TRIED = 3;
 
     /** Cold code on one core would interleave a whole site's handshakes, and finish none in time. */
     private static final int NOTICES_AT_ONCE = 3;
@@ -63,7 +63,7 @@ final class HealthNews {
     private final Pings pings;
     private final Supplier<List<Member>> site;
     private final Map<Member, IdleTimeout> checked = new ConcurrentHashMap<>();
-    private final Map<Member, IdleTimeout> witnessed = new ConcurrentHashMap<>();
+    private final Map<Member, IdleTimeout> confirmations = new ConcurrentHashMap<>();
 
     HealthNews(PeerNetwork network, SiteHealth table, Pings pings, Supplier<List<Member>> site) {
         this.network = network;
@@ -80,7 +80,7 @@ final class HealthNews {
         routes.unary(PeersGrpc.getReportSilenceMethod(), PEER, report -> {
             site.get().stream()
                     .filter(node -> node.name().equals(report.getNode()) && isOpenToDoubt(node))
-                    .forEach(report.getIsConfirmed() ? this::believe : this::witness);
+                    .forEach(report.getIsConfirmed() ? this::believe : this::confirm);
             return Empty.getDefaultInstance();
         });
     }
@@ -114,17 +114,17 @@ final class HealthNews {
         var _ = from(node, site.get()).stream()
                 .filter(other -> !other.equals(node) && !other.equals(network.self()))
                 .filter(other -> network.standingOf(other) != Standing.DOWN)
-                .limit(WITNESSES_TRIED)
-                .anyMatch(witness -> tell(witness, PeersGrpc.getReportSilenceMethod(), report, WITNESS_LIMIT));
+                .limit(CONFIRMERS_TRIED)
+                .anyMatch(confirmer -> tell(confirmer, PeersGrpc.getReportSilenceMethod(), report, CONFIRMER_LIMIT));
     }
 
-    private void witness(Member node) {
-        if (!isDue(witnessed, node, BETWEEN_CHECKS)) {
+    private void confirm(Member node) {
+        if (!isDue(confirmations, node, BETWEEN_CHECKS)) {
             return;
         }
         Thread.startVirtualThread(() -> {
             if (isSilent(node) && table.hasRoomForSilence()) {
-                witnessed.put(node, new IdleTimeout(BETWEEN_VERDICTS));
+                confirmations.put(node, new IdleTimeout(BETWEEN_VERDICTS));
                 LOG.info("Node {} is silent, and is asked last until it answers", node);
                 tellSite(
                         PeersGrpc.getReportSilenceMethod(),

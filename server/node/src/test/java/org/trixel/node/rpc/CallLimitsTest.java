@@ -14,6 +14,16 @@ class CallLimitsTest {
                 .filteredOn(method -> !CallLimits.LIMITS.containsKey(method))
                 .extracting(MethodDescriptor::getBareMethodName)
                 .containsExactlyInAnyOrder(
-                        "Forward", "AskAll", "Health", "Relay", "Store", "Merge", "Scan", "Summarise");
+                        "Forward",
+                        "AskAll",
+                        "Health",
+                        "AvoidCaller",
+                        "ReportSilence",
+                        "GrantAllowance",
+                        "Relay",
+                        "Store",
+                        "Merge",
+                        "Scan",
+                        "Summarise");
     }
 }
