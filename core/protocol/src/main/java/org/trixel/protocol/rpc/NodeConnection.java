@@ -90,7 +90,7 @@ public final class NodeConnection implements AutoCloseable {
         mayNeedNewPath = true;
     }
 
-    /** For a quick link. A node that hears all its many neighbours late must not then shake hands with each of them again. */
+    /** Within a site. A node that hears all its many neighbours late must not then shake hands with each of them again. */
     public void pingOverTheCallsSocket() {
         pingsHaveTheirSocket = false;
     }

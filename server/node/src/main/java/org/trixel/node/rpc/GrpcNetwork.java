@@ -54,7 +54,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     /** Among more machines, tunnels and tables of neighbours are often set up only on demand. */
     private static final int MAX_NODES_WITH_QUICK_PATHS = 256;
 
-    private static final int MAX_NODES_WITH_CHEAP_HANDSHAKES = 20;
     private static final int MAX_LONG_SHOTS = 4;
     private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
@@ -237,9 +236,9 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         }
     }
 
-    /** Whether the node has to be called directly, since all of its large site seems dead. */
+    /** Whether the node has to be called directly, since all of its site seems dead. */
     private boolean isLongShot(Member node) {
-        return !isAtThisSite(node) && isLarge(node.site()) && isSuspect(node) && !isUsualGateway(node);
+        return !isAtThisSite(node) && isSuspect(node) && !isUsualGateway(node);
     }
 
     /**
@@ -255,10 +254,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         } finally {
             longShots.release();
         }
-    }
-
-    private boolean isLarge(String site) {
-        return members.get().membersAt(site).size() > MAX_NODES_WITH_CHEAP_HANDSHAKES;
     }
 
     private record Outgoing<Q, R>(
@@ -531,7 +526,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         if (members.get().members().size() > MAX_NODES_WITH_QUICK_PATHS) {
             connection.allowForSlowPaths();
         }
-        if (isAtThisSite(member) && isLarge(self.site())) {
+        if (isAtThisSite(member)) {
             connection.pingOverTheCallsSocket();
         }
         return connection;
