@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from harness.cluster import eventually
 from harness.weather import MAIN_JOB, Weather
 from harness.web import Metrics
 
@@ -16,12 +17,14 @@ def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weathe
     entry, *others = cluster.names(cluster.sites()[0])
     federation.check(MAIN_JOB, node=entry)
 
-    # The coordinator learns of each loss only when the work that it sends there fails.
     cluster.freeze(others[0])
     report = federation.check(MAIN_JOB, node=entry)
     assert report["retried_tasks"] > 0
     assert not any(report["bytes"]["cross_site"].values())
 
+    # Until it gives up on that node, the coordinator pings its neighbours. The next losses must be met by its work.
+    log = cluster.folder / "logs" / f"{entry}.log"
+    eventually(lambda: f"Node {others[0]} does not answer" in log.read_text(), "the frozen node is suspect")
     cluster.kill(*others[1:])
     report = federation.check(MAIN_JOB, node=entry)
     assert report["retried_tasks"] > 0

@@ -8,6 +8,7 @@ from harness.cluster import Cluster, eventually
 from harness.files import write_grid
 from harness.known import load
 from harness.mirror import Mirror
+from harness.web import Metrics
 
 VALUES = np.ones((2, 36, 72))
 JOB = {"from": "rain", "time": ["2016-01-01", "2016-01-03"], "group": {"degrees": 5}, "compute": {"n": "count(rain.v)"}}
@@ -35,6 +36,12 @@ def test_a_node_that_warms_up_is_asked_only_when_it_is_needed(tmp_path, monkeypa
 
         cluster.await_full_replication()
         eventually(lambda: bytes_from_others(first) == 0, "the first node scans every tile itself")
+
+        # A client passes over them too, though it lists them first.
+        fetches = Metrics(cluster, first).total("trixel_calls_total", method="Fetch")
+        mirror.run(JOB, env={"TRIXEL_URL": ",".join(cluster.node(name)["url"] for name in [*others, first])})
+        assert Metrics(cluster, first).total("trixel_calls_total", method="Fetch") > fetches
+
         cluster.kill(first)
         assert bytes_from_others(others[0]) > 0
         assert not cluster.times_logged("The warm-up failed")

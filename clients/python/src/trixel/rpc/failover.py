@@ -238,7 +238,8 @@ class Federation:
 
 
 def _crowding(node: Node) -> int:
-    return node.pong.client_connections
+    """A node that its own site asks last is worse than any crowd."""
+    return 2**31 if node.pong.is_asked_last else node.pong.client_connections
 
 
 def _tells_more(latest: Error, earlier: Error, was_slow: bool) -> bool:

@@ -36,7 +36,7 @@ import org.trixel.protocol.v1.Pong;
 /**
  * The connections to the nodes listed in {@code TRIXEL_URL}, and what is known of their health. It picks a node by a
  * {@link NodeSearch}, preferring those listed first, and stays with it until it fails or falls silent. If that node is
- * crowded or overloaded, the least crowded of it and two others of its site is taken instead, as in the power of two
+ * crowded, slow or overloaded, the least crowded of it and two others of its site is taken instead, as in the power of two
  * choices. Those come from a few that are drawn once, so a client never connects to many. Thread-safe.
  */
 final class NodePool implements AutoCloseable {
@@ -74,6 +74,11 @@ final class NodePool implements AutoCloseable {
     record Choice(int node, NodeConnection connection, Pong pong) {
         boolean isSound() {
             return NodePool.isSound(pong);
+        }
+
+        /** A node that its own site asks last is worse than any crowd. */
+        int crowding() {
+            return pong.getIsAskedLast() ? Integer.MAX_VALUE : pong.getClientConnections();
         }
     }
 
@@ -223,11 +228,10 @@ final class NodePool implements AutoCloseable {
     }
 
     private Choice spreadFrom(Choice found) {
-        return found.pong().getClientConnections() < CROWDED_CONNECTIONS
+        return found.crowding() < CROWDED_CONNECTIONS
                 ? found
                 : leastCrowdedBeside(found)
-                        .filter(other -> other.pong().getClientConnections()
-                                < found.pong().getClientConnections())
+                        .filter(other -> other.crowding() < found.crowding())
                         .orElse(found);
     }
 
@@ -242,7 +246,7 @@ final class NodePool implements AutoCloseable {
         return promptAnswersOf(asked)
                 .filter(other -> other.isSound()
                         && other.pong().getSite().equals(node.pong().getSite()))
-                .min(Comparator.comparingInt(other -> other.pong().getClientConnections()));
+                .min(Comparator.comparingInt(Choice::crowding));
     }
 
     private List<Integer> drawAlternatives(Choice node) {

@@ -24,6 +24,7 @@ import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.Standing;
 import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -112,6 +113,8 @@ public final class AdminServices {
                 .setClientConnections(clientConnections)
                 .setSiteSize(site.size())
                 .setPlaceInSite(Math.max(0, site.indexOf(network.self())))
+                .setIsAskedLast(network.standingOf(network.self()) != Standing.SERVING
+                        && !network.fittestOf(site).contains(network.self()))
                 .setSlowness((float) cpu.use().slowness())
                 .setLargeJobsWaiting(cpu.largeJobsUnderWay())
                 .build();

@@ -110,7 +110,7 @@ public final class SiteOffload {
     private void ask(Member node) {
         try {
             Pong pong = network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance());
-            if (pong.getReady()) {
+            if (pong.getReady() && !pong.getIsAskedLast()) {
                 note(new Offer(node, pong.getLargeJobsWaiting(), new Stopwatch()));
             }
         } catch (TrixelException _) {

@@ -1,0 +1,42 @@
+# One table of health for each site
+
+## The problem
+
+A node learned of a frozen neighbour only from its own calls, so each of a site's nodes paid for the discovery, and of a slow one it never learned.
+Two of 24 nodes at a sixth of their speed cut large jobs from 3.0 to 1.3 a second. A prototype that was told their names got 3.6. Detection was what it lacked.
+
+## What is shared
+
+A *standing* only orders the nodes of one site that could do the same work. So a wrong one costs some balance, and never an answer or a byte between sites.
+
+| option | verdict |
+|---|---|
+| Let the news make a node *suspect*. | No. Suspicion means "I have no route to it". Repair, handoff and the choice of a site rest on it, and two nodes with [a lost route](lost-routes.md) would take a third's work to another site. |
+| Heartbeats to a steward, which publishes the table. | No. Four beats a second from 333 nodes are half a core (estimated), and the steward is one more node to wait for. |
+| SWIM's gossip, with incarnation numbers. | No. It needs rounds even when all is well, and about eight of them at 333 nodes. |
+| **Report to one confirmer, which tells all. Each then pings the node itself.** | Chosen. A healthy site sends nothing. A verdict needs no lease and no refutation, since it ends at each node with that node's own ping. |
+
+The confirmer is the silent node's successor in the site's list. If each reporter told the site itself, twenty jobs that meet a frozen node would cost twenty rounds.
+
+## How a node is found slow
+
+These were weighed by reasoning, and only the last was built.
+
+| signal | against it |
+|---|---|
+| A merger's wait for each tile, over the scatter's median. | It includes the queue. A node with a hot tile would be shunned, its twin would become hot, and they would take turns. A shunned node gives no more samples. |
+| The holder's time for each cell, compared within one scatter. | Sound, and it sees cold code. But someone must gather every merger's samples, and not only the bad ones, or two outliers among 333 would convict. |
+| A fixed loop. | A short one misses a host that stops the machine now and then. A long one delays small jobs. |
+| **The time for which jobs hold a core, over their processor time** (`CoreUse`). | It does not see cold code, a slower kind of processor, or stolen time that the guest's kernel does not account. Chosen, since it depends on neither job nor queue, and a spared node can measure it by spinning. |
+
+A node compares itself with up to six neighbours, of which two must be at work. So on a machine that is slow for all, none is.
+
+**Against flapping:** the median of five samples, three times the neighbours' to begin and twice to end, and a rest that doubles with each relapse.
+In `SlownessJudgeTest` a node that wavers about the threshold changes once in an hour. One that is well only while it is spared is tried 12 times.
+
+**The fifth** bounds verdicts only. That a node is warming up or stopping is its own word, and `test_warm_up.py` has two such nodes of three.
+
+## Stopping
+
+A stopping node tells its site, refuses clients' new jobs, hands the catalog's lead to a sound voter of its own site, and waits until it has no job's call, for 2 s at most.
+It does not close its port first, as gRPC's graceful shutdown does: its callers' pings would fail, and they would give up the very calls that it is finishing.
