@@ -19,6 +19,9 @@ def parser() -> argparse.ArgumentParser:
     commands.add_parser("stop", help="stops it")
     commands.add_parser("kill", help="kills it")
     commands.add_parser("chill", help="drops its files from the page cache")
+    watch = commands.add_parser("watch", help="records its timeline, for the report of the step that runs meanwhile")
+    watch.add_argument("name", help="of that step")
+    watch.add_argument("seconds", type=float)
     commands.add_parser("report", help="joins the logs of all machines, once they have been copied under --logs")
 
     def step(name: str, summary: str) -> argparse.ArgumentParser:
@@ -51,6 +54,8 @@ def main() -> int:
             nodes.stop(federation.node_at(folder, options.host), logs, at_once=options.command == "kill")
         case "chill":
             nodes.chill(federation.node_at(folder, options.host), logs)
+        case "watch":
+            nodes.watch(federation.node_at(folder, options.host), logs, options.name, options.seconds)
         case "settle":
             return steps.settle(driver(), logs, options.name, options.seconds)
         case "idle":

@@ -45,6 +45,8 @@ def test_each_site_loads_its_days_at_once_and_the_report_joins_the_machines(flee
     fleet("settle", "oslo", "founding", "120")
     concurrently(lambda site: fleet("run", site, "load", "bench", "load", "--atomic", "--part", "PART", *DATA), HOSTS)
     fleet("run", "lima", "jobs", "bench", "main", "point", "--cold", "--repeats", "2", *DATA)
+    watched = [["--host", host, "watch", "rest", "3"] for host in HOSTS.values()]
+    concurrently(lambda arguments: fleet(*arguments), [*watched, ["idle", "oslo", "rest", "3"]])
 
     report = fleet("report")
 
@@ -52,3 +54,4 @@ def test_each_site_loads_its_days_at_once_and_the_report_joins_the_machines(flee
     assert f"bench1_temperature: {24 * 73 * 144:.3g} cells" in report
     assert re.search(r"A point's 72 hours: [\d.]+, [\d.]+ s", report) and "Wrong: none" in report
     assert "| of 2 nodes |" in report.partition("## load")[2] and "FAILED" not in report
+    assert "| seconds until each of 2 nodes |" in report.partition("## rest")[2]

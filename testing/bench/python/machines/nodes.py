@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from machines import page_cache, usage
+from machines import page_cache, timeline, usage
 from machines.federation import LAUNCHER, Node
 
 SECONDS_TO_STOP = 30
@@ -58,3 +58,8 @@ def chill(node: Node, logs: Path) -> None:
     if pid := running_pid(node, logs):
         page_cache.page_out_mappings(pid)
     page_cache.drop(node.data, "*")
+
+
+def watch(node: Node, logs: Path, step: str, seconds: float) -> None:
+    if pid := running_pid(node, logs):
+        timeline.record(pid, seconds, logs / f"{step}.{node.name}.timeline.json")

@@ -2,14 +2,14 @@
 
 import csv
 import json
-import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from statistics import median
 from typing import Any
 
-from machines import usage
+from machines import phases, usage
+from machines.percentiles import percentile
 from machines.usage import Sample
 
 SMALL_KINDS = {"regional_map", "series", "swath_cell", "swath_nearest"}
@@ -28,10 +28,6 @@ COLUMNS: dict[str, Callable[[Sample], float]] = {
     "threads": lambda used: used.threads,
     "sockets": lambda used: used.sockets,
 }
-
-
-def percentile(values: list[float], share: float) -> float:
-    return sorted(values)[math.ceil(share * len(values)) - 1] if values else math.nan
 
 
 def figures_of(parts: list[Step], key: str) -> list[Any]:
@@ -117,3 +113,4 @@ def lines(logs: Path) -> Iterator[str]:
         for describe in (describe_load, describe_mix, describe_jobs):
             yield from (f"- {line}" for line in describe(parts))
         yield from describe_usage(samples, start, end)
+        yield from phases.describe(list(logs.rglob(f"{name}.*.timeline.json")), start, end)

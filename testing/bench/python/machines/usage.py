@@ -39,6 +39,12 @@ def sockets(process: Path) -> Iterator[Path]:
                 yield descriptor
 
 
+def sent_bytes() -> int:
+    interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    # A tunnel's bytes show on two interfaces.
+    return max(int(interface[9]) for interface in interfaces)
+
+
 def sample(pid: int) -> Sample:
     process = Path(f"/proc/{pid}")
     ticks = os.sysconf("SC_CLK_TCK")
@@ -48,15 +54,13 @@ def sample(pid: int) -> Sample:
     )
     disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
     io, status = (process / "io").read_text(), (process / "status").read_text()
-    interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     return Sample(
         time=round(time.time(), 2),
         cpu_seconds=(int(own[11]) + int(own[12])) / ticks,
         machine_cpu_seconds=(user + nice + system + interrupts + soft_interrupts) / ticks,
         read_bytes=field(io, "read_bytes"),
         written_bytes=field(io, "write_bytes"),
-        # A tunnel's bytes show on two interfaces.
-        machine_sent_bytes=max(int(interface[9]) for interface in interfaces),
+        machine_sent_bytes=sent_bytes(),
         machine_stolen_seconds=stolen / ticks,
         machine_disk_seconds=max((int(disk[12]) for disk in disks), default=0) / 1000,
         resident_bytes=1024 * field(status, "RssAnon"),
