@@ -19,6 +19,7 @@ import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
@@ -117,7 +118,8 @@ public final class DatasetWire {
                 Map.copyOf(message.getReaderOptionsMap()),
                 message.getGeneration(),
                 message.getCancelledWidenings(),
-                decode(message.getMetadata()));
+                decode(message.getMetadata()),
+                TileSize.BASE);
     }
 
     private static DatasetMetadataProto encode(DatasetMetadata metadata) {

@@ -134,7 +134,7 @@ public record NodeConfig(
     }
 
     private static Member find(SeedMembers members, String name) {
-        return new Federation(members.all(), members.initialMembers().tiling()).member(name);
+        return new Federation(members.all(), members.initialMembers().tilings().base()).member(name);
     }
 
     /** Returns a copy with another list of the nodes that joined after the bootstrap. */
@@ -244,8 +244,9 @@ public record NodeConfig(
                         credentials.key().toString(),
                         tokens.token(),
                         tokens.operatorToken(),
-                        members.initialMembers().tiling().level(),
-                        Durations.format(members.initialMembers().tiling().bucketMillis()),
+                        members.initialMembers().tilings().base().level(),
+                        Durations.format(
+                                members.initialMembers().tilings().base().bucketMillis()),
                         limits.resultBytes(),
                         limits.crossSiteBytes(),
                         repairMbit,

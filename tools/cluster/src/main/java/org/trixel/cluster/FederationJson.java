@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.tile.Tiling;
@@ -11,6 +12,9 @@ import org.trixel.model.tile.Tiling;
 /** A Jackson mix-in, which says how a {@code Federation} is kept in a local cluster's settings. */
 @SuppressWarnings("unused") // Only its annotations are read.
 abstract class FederationJson {
+    @JsonProperty
+    private @Nullable Tiling tiling;
+
     @JsonCreator
     FederationJson(
             @JsonProperty("members") List<Member> members,
@@ -20,9 +24,6 @@ abstract class FederationJson {
 
     @JsonProperty
     abstract List<Member> members();
-
-    @JsonProperty
-    abstract Tiling tiling();
 
     @JsonProperty
     abstract Map<String, MemberSettings> settingsByName();

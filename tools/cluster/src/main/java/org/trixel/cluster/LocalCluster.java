@@ -275,7 +275,7 @@ public final class LocalCluster {
                 all.members().stream()
                         .filter(member -> names.contains(member.name()))
                         .toList(),
-                all.tiling());
+                all.tilings().base());
     }
 
     /** The nodes as they are now: a node's pid changes when it is started again. */

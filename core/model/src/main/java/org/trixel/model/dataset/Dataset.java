@@ -16,6 +16,7 @@ import org.trixel.model.error.TrixelException;
  * @param generation how many datasets of this name were dropped before it; the catalog sets it
  * @param cancelledWidenings how often a widening was cancelled: a fencing token against late commands of those
  *     widenings
+ * @param tileSize by which its cells are cut; it never changes
  */
 public record Dataset(
         String name,
@@ -25,7 +26,8 @@ public record Dataset(
         Map<String, String> readerOptions,
         int generation,
         int cancelledWidenings,
-        DatasetMetadata metadata) {
+        DatasetMetadata metadata,
+        TileSize tileSize) {
     public Dataset {
         if (!DatasetId.isName(name)) {
             throw new TrixelException(
@@ -37,18 +39,20 @@ public record Dataset(
     }
 
     public Dataset(String name, Schema schema, Halo halo, Map<String, String> readerOptions) {
-        this(name, schema, halo, halo, readerOptions, 0, 0, DatasetMetadata.NONE);
+        this(name, schema, halo, halo, readerOptions, 0, 0, DatasetMetadata.NONE, TileSize.BASE);
     }
 
     public Dataset with(DatasetMetadata metadata) {
-        return new Dataset(name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata);
+        return new Dataset(
+                name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata, tileSize);
     }
 
     /** As the catalog keeps it: see {@link RectilinearGrid#withoutUsualBounds}. */
     public Dataset withoutUsualBounds() {
         Schema kept =
                 schema.geometry() instanceof RectilinearGrid grid ? schema.with(grid.withoutUsualBounds()) : schema;
-        return new Dataset(name, kept, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata);
+        return new Dataset(
+                name, kept, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata, tileSize);
     }
 
     /** Whether a widening has begun, and is neither finished nor cancelled. It may be that no node is working on it. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 
 /**
  * The federation's membership at one moment, and its tiling. The nodes' configurations give the initial members; the
@@ -21,6 +22,7 @@ import org.trixel.model.tile.Tiling;
 public final class Federation {
     private final List<Member> members;
     private final Tiling tiling;
+    private final Tilings tilings;
     private final Map<String, MemberSettings> settingsByName;
     private final List<Member> formerMembers;
     private final Map<String, Member> byName = new HashMap<>();
@@ -41,6 +43,7 @@ public final class Federation {
             List<Member> formerMembers) {
         this.members = List.copyOf(members);
         this.tiling = tiling;
+        tilings = new Tilings(tiling);
         this.settingsByName = settingsByName;
         this.formerMembers = List.copyOf(formerMembers);
         Stream.concat(members.stream(), formerMembers.stream())
@@ -61,8 +64,8 @@ public final class Federation {
         return members;
     }
 
-    public Tiling tiling() {
-        return tiling;
+    public Tilings tilings() {
+        return tilings;
     }
 
     public Map<String, MemberSettings> settingsByName() {

@@ -279,7 +279,7 @@ public final class CatalogNodeContext {
 
     /** A federation as a bootstrap records it. */
     public static List<String> textOf(Federation initialMembers) {
-        Tiling tiling = initialMembers.tiling();
+        Tiling tiling = initialMembers.tilings().base();
         return Stream.concat(
                         Stream.of("tiles of level %d and %d ms".formatted(tiling.level(), tiling.bucketMillis())),
                         initialMembers.members().stream()

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.tile.Tile;
-import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -19,21 +19,21 @@ import org.trixel.model.time.TimeRange;
  * only the buckets that it touches. Immutable.
  */
 final class SplitIndex {
-    private final Tiling tiling;
+    private final Tilings tilings;
     private final Map<TimeRange, Map<Tile, TileSplit>> byBucket;
     private final SortedMap<Tile, TileSplit> pending;
     private final long heapBytes;
 
-    SplitIndex(Tiling tiling) {
-        this(tiling, Map.of(), new TreeMap<>(), 0);
+    SplitIndex(Tilings tilings) {
+        this(tilings, Map.of(), new TreeMap<>(), 0);
     }
 
     private SplitIndex(
-            Tiling tiling,
+            Tilings tilings,
             Map<TimeRange, Map<Tile, TileSplit>> byBucket,
             SortedMap<Tile, TileSplit> pending,
             long heapBytes) {
-        this.tiling = tiling;
+        this.tilings = tilings;
         this.byBucket = byBucket;
         this.pending = pending;
         this.heapBytes = heapBytes;
@@ -57,7 +57,8 @@ final class SplitIndex {
     /** In order of their tiles. */
     Stream<TileSplit> all() {
         return byBucket.entrySet().stream()
-                .sorted(Map.Entry.comparingByKey(Comparator.comparingLong(TimeRange::start)))
+                .sorted(Map.Entry.comparingByKey(
+                        Comparator.comparingLong(TimeRange::start).thenComparingLong(TimeRange::end)))
                 .flatMap(bucket -> bucket.getValue().values().stream().sorted(Comparator.comparing(TileSplit::tile)));
     }
 
@@ -87,7 +88,7 @@ final class SplitIndex {
         Map<TimeRange, Map<Tile, TileSplit>> all = new HashMap<>(byBucket);
         touched.forEach(
                 (bucket, splits) -> all.compute(bucket, (_, _) -> splits.isEmpty() ? null : Map.copyOf(splits)));
-        return new SplitIndex(tiling, all, stillPending, bytes);
+        return new SplitIndex(tilings, all, stillPending, bytes);
     }
 
     private static long heapBytesOf(@Nullable TileSplit split) {
@@ -95,6 +96,6 @@ final class SplitIndex {
     }
 
     private TimeRange bucketOf(Tile tile) {
-        return tiling.bucketOf(tile.period().start());
+        return tilings.baseOf(tile).period();
     }
 }

@@ -20,14 +20,14 @@ import java.util.stream.Stream;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
-import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 
 /**
  * The placement table: which tiles exist, and which nodes, the <i>holders</i>, keep each, for all datasets alike.
  * Ingests send pieces by it, jobs choose the nodes that scan by it, and repair learns from it what a node should have.
  * Immutable; each change in the catalog makes a new map.
  *
- * <p>It works like the hash slots of Redis Cluster. A base tile of the {@link Tiling} hashes to one of {@link #SLOTS}
+ * <p>It works like the hash slots of Redis Cluster. A base tile of any of the {@link Tilings} hashes to one of {@link #SLOTS}
  * slots, and a table lists each slot's holders. A {@link TileSplit} replaces a tile with smaller ones, and names their
  * slots. The tiles that jobs and ingests use are the <i>leaves</i>: those that have not been split.
  *
@@ -73,7 +73,7 @@ public final class TileMap {
                 0,
                 InitialPlacement.bySlot(initialMembers),
                 new TreeMap<>(),
-                new SplitIndex(initialMembers.tiling()));
+                new SplitIndex(initialMembers.tilings()));
     }
 
     /** The index of the log entry that changed the map last. */
@@ -85,8 +85,8 @@ public final class TileMap {
         return federation;
     }
 
-    public Tiling tiling() {
-        return federation.tiling();
+    public Tilings tilings() {
+        return federation.tilings();
     }
 
     /** The leaves into which a tile has been split; itself, if it has not. */
@@ -108,7 +108,7 @@ public final class TileMap {
     /** The leaves that share cells with any tile, even one that this map does not know. */
     public List<Tile> leavesOver(Tile tile) {
         return leaves(
-                tiling().baseOf(tile),
+                tilings().baseOf(tile),
                 other -> other.period().overlaps(tile.period())
                         && (other.trixel().contains(tile.trixel())
                                 || tile.trixel().contains(other.trixel())));
@@ -288,7 +288,7 @@ public final class TileMap {
                 .filter(split -> split.tile().isTimeless()
                         || keepsSlot(node, slotOf(split.tile()))
                         || split.slots().stream().anyMatch(slot -> keepsSlot(node, slot)))
-                .map(split -> tiling().baseOf(split.tile()))
+                .map(split -> tilings().baseOf(split.tile()))
                 .distinct()
                 .toList();
         return new MapDifference(hasMoves, tiles);
@@ -325,7 +325,7 @@ public final class TileMap {
     }
 
     private Place placeOf(Tile target) {
-        Tile tile = tiling().baseOf(target);
+        Tile tile = tilings().baseOf(target);
         // A period's trixels take consecutive slots, which spreads even a single period evenly.
         long first = Hashing.murmur3_32_fixed().hashLong(tile.period().start()).asInt();
         int slot = Math.floorMod(first + tile.trixel().id(), SLOTS);

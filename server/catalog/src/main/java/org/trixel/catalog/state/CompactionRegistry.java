@@ -146,7 +146,7 @@ public final class CompactionRegistry {
                 .toList();
         Halo halo = ModelWire.decode(batch.getHalo());
         return tile -> {
-            Tile base = view.tileMap().tiling().baseOf(tile);
+            Tile base = view.tileMap().tilings().baseOf(tile);
             return needed.stream().anyMatch(extent -> extent.mayBeIn(base, halo));
         };
     }

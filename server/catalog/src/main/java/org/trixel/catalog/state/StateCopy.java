@@ -51,7 +51,8 @@ public final class StateCopy implements AutoCloseable {
     /** The members that a finished copy has. */
     public Federation federation(Federation initialMembers) {
         return members.map(row -> MemberRegistry.decode(
-                                KeyValueStore.parse(row, MemberRegistryRecord.parser()), initialMembers.tiling())
+                                KeyValueStore.parse(row, MemberRegistryRecord.parser()),
+                                initialMembers.tilings().base())
                         .federation())
                 .orElse(initialMembers);
     }

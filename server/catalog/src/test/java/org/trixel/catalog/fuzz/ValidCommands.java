@@ -349,7 +349,7 @@ final class ValidCommands {
     }
 
     private void begin(Command.Builder command) {
-        Tile tile = Samples.tile(view.tileMap().tiling().bucketMillis() * drawn++);
+        Tile tile = Samples.tile(view.tileMap().tilings().base().bucketMillis() * drawn++);
         int slot = view.tileMap().slotOf(tile);
         command.getBeginBuilder()
                 .setMapIndex(view.tileMap().index())

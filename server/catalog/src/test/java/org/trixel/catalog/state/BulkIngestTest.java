@@ -314,7 +314,8 @@ class BulkIngestTest {
     }
 
     private IngestManifest regular(int count, long offset, long interval) {
-        long start = log.federation.tiling().bucketOf(1_500_000_000_000L).start() + offset;
+        long start =
+                log.federation.tilings().base().bucketOf(1_500_000_000_000L).start() + offset;
         TimeRange times = new TimeRange(start, start + interval * count);
         return Samples.manifest(Samples.RAIN)
                 .addAllSteps(LongStream.range(0, count)
@@ -381,7 +382,7 @@ class BulkIngestTest {
 
     /** Its receipts count as checked, since making them would take most of the test's time. */
     private IngestManifest globalPage(int firstBucket, int buckets) {
-        Tiling tiling = log.federation.tiling();
+        Tiling tiling = log.federation.tilings().base();
         IngestManifest.Builder page = Samples.manifest(Samples.RAIN).setCopiesCheckedAt(log.view.index());
         long firstTrixel = 8L << 2 * tiling.level();
         for (int bucket = firstBucket; bucket < firstBucket + buckets; bucket++) {

@@ -143,8 +143,8 @@ public final class AdminServices {
                 .setIngestNode(home.map(node ->
                                 HostAndPort.fromParts(node.host(), node.port()).toString())
                         .orElse(""))
-                .setTileLevel(catalog.view().federation().tiling().level())
-                .setBucketMillis(catalog.view().federation().tiling().bucketMillis())
+                .setTileLevel(catalog.view().federation().tilings().base().level())
+                .setBucketMillis(catalog.view().federation().tilings().base().bucketMillis())
                 .setRenewalMillis(maintenance.leaseRenewalPeriod().toMillis())
                 .setVersion(catalog.view().version())
                 .build();

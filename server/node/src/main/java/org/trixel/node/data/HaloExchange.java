@@ -153,7 +153,7 @@ public final class HaloExchange {
 
     /** The leaves from which a batch's supplement for a target is cut. */
     public static Stream<Tile> sourceLeaves(Dataset dataset, StoredBatch batch, Tile target, Halo halo, TileMap map) {
-        return sources(dataset, batch, target, halo, map.tiling())
+        return sources(dataset, batch, target, halo, map.tilings().of(dataset))
                 .flatMap(base -> map.leaves(base, tile -> mayContribute(dataset, tile, target, halo)).stream());
     }
 
@@ -180,8 +180,13 @@ public final class HaloExchange {
         TileMap map = catalog.tileMap();
         try {
             return Optional.of(sourceLeaves(dataset, batch, target, reach, map)
-                    .map(leaf ->
-                            HaloSupplements.lazilyFrom(leaf, open.apply(leaf), dataset, target, reach, map.tiling()))
+                    .map(leaf -> HaloSupplements.lazilyFrom(
+                            leaf,
+                            open.apply(leaf),
+                            dataset,
+                            target,
+                            reach,
+                            map.tilings().of(dataset)))
                     .toList());
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
@@ -213,7 +218,7 @@ public final class HaloExchange {
 
     /** An upper estimate of the heap that a target's supplements take: the whole of every piece that they draw on. */
     public long maxHeapBytes(Dataset dataset, Target target, Halo halo) {
-        Tiling tiling = catalog.tileMap().tiling();
+        Tiling tiling = catalog.tileMap().tilings().of(dataset);
         return target.batches().stream()
                 .mapToLong(batch ->
                         sources(dataset, batch, target.tile(), halo, tiling).count()
@@ -250,7 +255,7 @@ public final class HaloExchange {
                         halo,
                         batch -> isUnlimited.test(batch, target.tile()),
                         asker.scratch())));
-        Tiling tiling = catalog.tileMap().tiling();
+        Tiling tiling = catalog.tileMap().tilings().of(dataset);
         Iterator<Source> sources = Iterators.concat(Iterators.transform(
                 targets.iterator(),
                 target -> target.batches().stream()
@@ -331,7 +336,7 @@ public final class HaloExchange {
         Consumer<JobFrame.Builder> out = new JobTrafficCounter(network, request.getJob()).replyingTo(caller, replies);
         Dataset dataset = datasets.requireById(DatasetId.parse(request.getDataset()), CATALOG_TIMEOUT);
         Halo halo = ModelWire.decode(request.getHalo());
-        Tiling tiling = catalog.tileMap().tiling();
+        Tiling tiling = catalog.tileMap().tilings().of(dataset);
         List<Extraction> items = request.getTargetsList().stream()
                 .flatMap(target -> target.getSourcesList().stream()
                         .map(source -> new Extraction(ModelWire.decode(source), ModelWire.decode(target.getTile()))))

@@ -89,7 +89,11 @@ record ExcerptExchange(PeerNetwork network, CatalogView catalog, DataServices da
         PieceKey key = ModelWire.decode(source.getKey());
         return data.pieces().read(key, stored -> {
             Piece piece = PieceSplitter.lazily(
-                    key.tile(), stored, dataset, Halo.NONE, catalog.tileMap().tiling());
+                    key.tile(),
+                    stored,
+                    dataset,
+                    Halo.NONE,
+                    catalog.tileMap().tilings().of(dataset));
             List<Patch> wanted =
                     piece.patches(dataset, unit -> Collections.binarySearch(source.getUnitsList(), unit) >= 0).stream()
                             .filter(patch -> patch.isOwned()

@@ -1,11 +1,16 @@
 package org.trixel.node.ingest;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -24,20 +29,26 @@ final class BatchVerifier {
     /** Between two slices the core goes to a scan, which keeps it for longer than a small piece takes. */
     private static final long MAX_SLICE_BYTES = 1 << 20;
 
-    private final Tiling tiling;
+    private final Tilings tilings;
     private final CpuScheduler cpu;
-    private final CellOwners owners;
+    private final Map<Integer, CellOwners> ownersByLevel = new HashMap<>();
     private final ParentBudget.Child memory;
 
-    BatchVerifier(Tiling tiling, CpuScheduler cpu, ParentBudget parent) {
-        this.tiling = tiling;
+    BatchVerifier(Tilings tilings, CpuScheduler cpu, ParentBudget parent) {
+        this.tilings = tilings;
         this.cpu = cpu;
-        this.owners = new CellOwners(tiling.level(), parent.heapBytes() / 48);
+        for (TileSize size : TileSize.values()) {
+            // Only coarse grids have long tiles, and their owners take little room.
+            long bytes = parent.heapBytes() / (size == TileSize.BASE ? 48 : 192);
+            ownersByLevel.computeIfAbsent(tilings.of(size).level(), level -> new CellOwners(level, bytes));
+        }
         this.memory = parent.newChild(ParentBudget.Role.WORKER, 0);
     }
 
     /** Passes on each piece once it is found valid, and returns only if together they are what the batch says. */
     void verify(Dataset dataset, Batch batch, BiConsumer<Tile, byte[]> valid) {
+        Tiling tiling = tilings.of(dataset);
+        CellOwners owners = requireNonNull(ownersByLevel.get(tiling.level()));
         PieceVerifier verifier = new PieceVerifier(dataset, dataset.ingestHalo(), tiling, owners);
         Map<Tile, PlannedPiece> slice = new LinkedHashMap<>();
         long bytes = 0;

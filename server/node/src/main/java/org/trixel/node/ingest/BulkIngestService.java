@@ -67,7 +67,7 @@ final class BulkIngestService {
     Lanes listLanes() {
         Federation federation = catalog.view().federation();
         Lanes.Builder lanes =
-                Lanes.newBuilder().setBucketMillis(federation.tiling().bucketMillis());
+                Lanes.newBuilder().setBucketMillis(federation.tilings().base().bucketMillis());
         if (catalog.bulkIngests().areSupported()) {
             List<Member> nodes =
                     new ArrayList<>(federation.membersAt(network.self().site()));

@@ -52,7 +52,7 @@ public final class IngestServices {
         relay = new SiteRelay(
                 network, catalog, data.pieces(), Runtime.getRuntime().maxMemory() / 8);
         ParcelReplicator replicator = new ParcelReplicator(network, catalog.view(), data.datasets(), data.pieceTasks());
-        BatchVerifier verifier = new BatchVerifier(catalog.view().federation().tiling(), cpu, heap);
+        BatchVerifier verifier = new BatchVerifier(catalog.view().federation().tilings(), cpu, heap);
         IngestCommitter committer = new IngestCommitter(network, catalog);
         IngestMemory memory = new IngestMemory(Runtime.getRuntime().maxMemory() / 8, heap);
         streaming = new StreamingIngestService(

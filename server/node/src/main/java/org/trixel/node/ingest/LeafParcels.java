@@ -117,7 +117,8 @@ final class LeafParcels {
                 leaves.stream().skip(from.leaf()).limit(from.maxLeaves()).toList();
         Piece source = Piece.open(new ReceivedBytes(whole.getPiece()));
         List<TilePiece> pieces = new ArrayList<>();
-        PieceSplitter.toFirstThatFit(targets, source, dataset, halo, map.tiling())
+        PieceSplitter.toFirstThatFit(
+                        targets, source, dataset, halo, map.tilings().of(dataset))
                 .forEach((leaf, piece) -> pieces.add(TilePiece.newBuilder()
                         .setTile(ModelWire.encode(leaf))
                         .setPiece(UnsafeByteOperations.unsafeWrap(piece))

@@ -147,7 +147,7 @@ final class StreamingIngestService {
         HaloCost halo = new HaloCost(
                 dataset.schema(),
                 dataset.ingestHalo(),
-                catalog.view().federation().tiling());
+                catalog.view().federation().tilings().of(dataset));
         // However few its cells, each tile in their extents gets a piece, and so a place in the manifest.
         long cells = Math.max(MIN_CELLS_OF_A_SAVED_STEP, (long) result.rows() * result.columns())
                 * result.units().size();
@@ -239,7 +239,7 @@ final class StreamingIngestService {
         HaloCost halo = new HaloCost(
                 dataset.schema(),
                 dataset.ingestHalo(),
-                catalog.view().federation().tiling());
+                catalog.view().federation().tilings().of(dataset));
         IngestMemoryPlan memoryPlan =
                 IngestMemoryPlan.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
         try (IngestMemory.Reservation reservation = pages.isPresent()
@@ -305,7 +305,8 @@ final class StreamingIngestService {
                 pages.isPresent() ? PARCELS_IN_FLIGHT_OF_A_PART : PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 calls.maxWait());
-        return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings, pages);
+        return new IngestPipeline(
+                calls, dataset, catalog.view().federation().tilings().of(dataset), settings, pages);
     }
 
     private static void receiveCells(

@@ -50,7 +50,7 @@ public final class QueryServices implements AutoCloseable {
         memory = JobMemory.within(heap);
         PlanMemory planMemory = new PlanMemory(cpu, memory);
         plans = new JobPlanner(
-                catalog, data.datasets(), catalog.view().federation().tiling(), planMemory);
+                catalog, data.datasets(), catalog.view().federation().tilings().base(), planMemory);
         coordinator = new CoordinatorRole(network, catalog, cpu, memory, plans, planMemory, limits);
         data.store().listen(results);
         merger = new MergerRole(network, catalog, cpu, memory, plans, limits, results);

@@ -43,7 +43,7 @@ record Copies(Cluster cluster) {
 
     /** Those that share cells with a tile, which may be larger or smaller than a leaf. */
     Stream<Part> parts(StoredBatch batch, Tile tile) {
-        return catalog().tileMap().leaves(catalog().tileMap().tiling().baseOf(tile)).stream()
+        return catalog().tileMap().leaves(catalog().tileMap().tilings().baseOf(tile)).stream()
                 .filter(leaf -> leaf.contains(tile) || tile.contains(leaf))
                 .map(leaf -> new Part(batch, leaf));
     }
@@ -94,7 +94,7 @@ record Copies(Cluster cluster) {
 
     /** Counts only copies that may not be swept: a holder's, and a hinted copy of the leaf or of a tile around it. */
     void checkRule(String moment, Part part, BiPredicate<Machine, PieceKey> has) {
-        Tile base = catalog().tileMap().tiling().baseOf(part.leaf());
+        Tile base = catalog().tileMap().tilings().baseOf(part.leaf());
         checkCopies(moment, isOnEveryNode(part.batch(), base) ? new Part(part.batch(), base) : part, has);
     }
 

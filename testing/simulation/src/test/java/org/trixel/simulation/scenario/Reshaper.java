@@ -40,7 +40,8 @@ final class Reshaper {
     Reshaper(Cluster cluster) {
         this.cluster = cluster;
         dice = cluster.world().dice();
-        hot = dice.shuffled(Archive.tiles(cluster.initialMembers().tiling())).subList(0, dice.between(1, 4));
+        hot = dice.shuffled(Archive.tiles(cluster.initialMembers().tilings().base()))
+                .subList(0, dice.between(1, 4));
     }
 
     /** From now on, two thirds of the changes concern the timeless tiles of the hot trixels. */

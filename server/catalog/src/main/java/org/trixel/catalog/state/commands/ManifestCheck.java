@@ -26,6 +26,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.BatchManifest;
@@ -41,12 +42,12 @@ import org.trixel.protocol.v1.UnitExtentProto;
  */
 final class ManifestCheck {
     private final HeadOrBuilder head;
-    private final Tiling tiling;
+    private final Tilings tilings;
     private final MeteredTiles tiles;
     private final Supplier<ReceiptCheck> receipts;
 
     ManifestCheck(StateTransition transition) {
-        this.tiling = transition.map().tiling();
+        this.tilings = transition.map().tilings();
         this.tiles = transition.tiles();
         this.head = transition.head();
         this.receipts = Suppliers.memoize(() -> new ReceiptCheck(transition));
@@ -120,6 +121,7 @@ final class ManifestCheck {
     }
 
     private void checkTile(Tile tile, Dataset dataset) {
+        Tiling tiling = tilings.of(dataset);
         boolean hasLongSteps = tile.isTimeless() && dataset.schema().timing() == Schema.Timing.BOUNDED;
         TimeRange period = dataset.schema().isTimeless() || hasLongSteps
                 ? TimeRange.ALWAYS

@@ -23,6 +23,7 @@ import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.SlotRecord;
 import org.trixel.catalog.v1.SplitRecord;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -74,7 +75,7 @@ record TileMapCommands(StateTransition transition) {
                     MAX_HEAP_BYTES_OF_SPLITS >> 20);
         }
         begun.stream()
-                .map(split -> map.tiling().baseOf(split.tile()))
+                .map(split -> map.tilings().baseOf(split.tile()))
                 .distinct()
                 .forEach(base -> {
                     long tiles = map.leavesNowAndNext(base).count();
@@ -219,7 +220,8 @@ record TileMapCommands(StateTransition transition) {
         Tile tile = split.tile();
         checkArgument(
                 split.isPending()
-                        && tile.trixel().level() >= map.tiling().level()
+                        && map.tilings().sizeOf(tile) == TileSize.BASE
+                        && tile.trixel().level() >= map.tilings().base().level()
                         && (!tile.isTimeless()
                                 || TimelessPlacement.isIn(transition.head().getFormat()))
                         && map.isLeaf(tile)

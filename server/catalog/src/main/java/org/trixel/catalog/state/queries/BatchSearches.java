@@ -19,7 +19,9 @@ import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -108,7 +110,9 @@ final class BatchSearches {
     }
 
     TimeRange firstPage(DatasetId dataset, TimeRange times) {
-        Tiling tiling = view.federation().tiling();
+        Tiling tiling = view.federation()
+                .tilings()
+                .of(view.datasetById(dataset).map(Dataset::tileSize).orElse(TileSize.BASE));
         TimeRange kept = times.intersection(TimeRange.ALWAYS);
         if (kept.length() <= tiling.bucketMillis()) {
             return times;

@@ -171,7 +171,7 @@ public final class LoadedBatch implements StoredBatch {
 
     @Override
     public boolean has(Tile tile) {
-        return footprint.contains(view.tileMap().tiling().baseOf(tile));
+        return footprint.contains(view.tileMap().tilings().baseOf(tile));
     }
 
     @Override
@@ -245,7 +245,7 @@ public final class LoadedBatch implements StoredBatch {
 
     /** The places, among the batch's units, of the visible ones that may have cells in a tile or its halo. */
     private IntStream visiblePlaces(BatchRecord record, Tile tile, long snapshot) {
-        Tile base = view.tileMap().tiling().baseOf(tile);
+        Tile base = view.tileMap().tilings().baseOf(tile);
         return IntStream.range(0, units.length)
                 .filter(place -> isVisible(units[place], snapshot)
                         && extentOf(record, place).mayBeIn(base, halo));

@@ -64,7 +64,8 @@ public final class DatasetTable {
                 before.readerOptions(),
                 stored.generation(),
                 stored.cancelledWidenings(),
-                before.metadata());
+                before.metadata(),
+                stored.tileSize());
         return shared.equals(before) ? before : shared;
     }
 

@@ -30,7 +30,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
 
     public static MemberRegistry load(KeyValueStore store, Federation initialMembers) {
         return store.get(CatalogTable.MEMBERS.key, MemberRegistryRecord.parser())
-                .map(record -> decode(record, initialMembers.tiling()))
+                .map(record -> decode(record, initialMembers.tilings().base()))
                 .orElseGet(() -> new MemberRegistry(0, initialMembers, SeatPlan.of(InitialVoters.of(initialMembers))));
     }
 

@@ -102,7 +102,7 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
 
     /** @param isCommitted whether the batch exists, so that a backup may need units of it that no version needs now */
     private Optional<byte[]> compact(List<Source> sources, Tile tile, boolean isCommitted) {
-        Tile base = catalog.view().tileMap().tiling().baseOf(tile);
+        Tile base = catalog.view().tileMap().tilings().baseOf(tile);
         PieceCompactor compactor = new PieceCompactor();
         for (Source source : sources) {
             if (TileSetWire.contains(source.footprint(), base)) {

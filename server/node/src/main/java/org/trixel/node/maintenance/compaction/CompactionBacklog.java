@@ -184,7 +184,7 @@ final class CompactionBacklog {
             return TimeRange.ALWAYS;
         }
         return batch.ownedTimes().isEmpty()
-                ? catalog.tileMap().tiling().bucketOf(batch.times().start())
+                ? catalog.tileMap().tilings().base().bucketOf(batch.times().start())
                 : batch.ownedTimes().getFirst().period();
     }
 }

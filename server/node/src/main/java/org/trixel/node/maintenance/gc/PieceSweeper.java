@@ -288,7 +288,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
                         ? Optional.of(key.batch())
                         : heirs.getUnchecked(key.batch().number())
                                 .filter(heir -> TileSetWire.contains(
-                                        heir.getFootprint(), map.tiling().baseOf(key.tile())))
+                                        heir.getFootprint(), map.tilings().baseOf(key.tile())))
                                 .map(heir -> ModelWire.decode(heir.getId()));
         return store.keysOf(ingest)
                 .filter(isSurplus)

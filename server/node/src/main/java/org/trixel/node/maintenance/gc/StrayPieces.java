@@ -122,7 +122,7 @@ record StrayPieces(Member self, CatalogView catalog, IngestRegistry ingests, Cen
                             List<Tile> tiles = new ArrayList<>();
                             for (PieceKey key : ofBatch) {
                                 if (!TileSetWire.contains(
-                                        batch.getFootprint(), map.tiling().baseOf(key.tile()))) {
+                                        batch.getFootprint(), map.tilings().baseOf(key.tile()))) {
                                     verdicts.put(key, Copies.ENOUGH);
                                 } else if (map.around(key.tile()).equals(key.tile())) {
                                     tiles.add(key.tile());

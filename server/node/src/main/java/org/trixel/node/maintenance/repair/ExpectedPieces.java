@@ -124,15 +124,15 @@ final class ExpectedPieces {
                 .flatMap(trixel -> HaloSupplements.neighbours(dataset, trixel, halo).stream())
                 .distinct()
                 .toList();
-        Stream<Tile> reached =
-                periodsReached(batch, halo).flatMap(period -> trixels.stream().map(trixel -> new Tile(trixel, period)));
+        Stream<Tile> reached = periodsReached(dataset, batch, halo)
+                .flatMap(period -> trixels.stream().map(trixel -> new Tile(trixel, period)));
         return onThisNode(reached, dataset, batch, halo)
                 .filter(expected -> HaloExchange.sources(
                                 dataset,
                                 batch,
                                 expected.key().tile(),
                                 halo,
-                                maps.get().tiling())
+                                maps.get().tilings().of(dataset))
                         .findAny()
                         .isPresent());
     }
@@ -141,8 +141,8 @@ final class ExpectedPieces {
      * Returns each period once, in order. There may be millions, so repeats are detected by the order rather than by a
      * set.
      */
-    private Stream<TimeRange> periodsReached(StoredBatch batch, Halo halo) {
-        Tiling tiling = maps.get().tiling();
+    private Stream<TimeRange> periodsReached(Dataset dataset, StoredBatch batch, Halo halo) {
+        Tiling tiling = maps.get().tilings().of(dataset);
         AtomicLong lastEnd = new AtomicLong(Long.MIN_VALUE);
         return batch.ownedTimes().stream()
                 .sorted(Comparator.comparingLong(owned -> owned.times().start()))

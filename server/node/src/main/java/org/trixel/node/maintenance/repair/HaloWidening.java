@@ -71,8 +71,8 @@ public final class HaloWidening {
      * stored at all.
      */
     public void checkHalo(Dataset dataset, Halo halo, boolean force) {
-        HaloCost cost =
-                new HaloCost(dataset.schema(), halo, catalog.view().federation().tiling());
+        HaloCost cost = new HaloCost(
+                dataset.schema(), halo, catalog.view().federation().tilings().of(dataset));
         if (force) {
             cost.checkStorable();
         } else {

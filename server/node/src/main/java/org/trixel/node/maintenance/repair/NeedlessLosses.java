@@ -16,7 +16,7 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
-import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 import org.trixel.node.data.HaloExchange;
 
 /**
@@ -37,14 +37,14 @@ final class NeedlessLosses {
     /** An earlier answer only needs more. */
     private final LoadingCache<StoredBatch, Predicate<Tile>> tilesNeeded;
 
-    private final Tiling tiling;
+    private final Tilings tilings;
     private final BackupRegistry backups;
     private final Predicate<Tile> reachesAllHolders;
 
     NeedlessLosses(Catalog catalog, Predicate<Tile> reachesAllHolders) {
         this.reachesAllHolders = reachesAllHolders;
         backups = catalog.backups();
-        tiling = catalog.view().tileMap().tiling();
+        tilings = catalog.view().tileMap().tilings();
         CompactionRegistry compactions = catalog.compactions();
         tilesNeeded = CacheBuilder.newBuilder()
                 .maximumSize(2)
@@ -87,7 +87,8 @@ final class NeedlessLosses {
     private boolean isNeedless(ExpectedPiece piece) {
         PieceKey key = piece.key();
         Stream<Tile> sources = piece.isSupplement()
-                ? HaloExchange.sources(piece.dataset(), piece.batch(), key.tile(), key.supplement(), tiling)
+                ? HaloExchange.sources(
+                        piece.dataset(), piece.batch(), key.tile(), key.supplement(), tilings.of(piece.dataset()))
                 : Stream.of(key.tile());
         return !sources.allMatch(tilesNeeded.getUnchecked(piece.batch()));
     }

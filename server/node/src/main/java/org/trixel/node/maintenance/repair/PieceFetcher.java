@@ -458,7 +458,7 @@ public final class PieceFetcher {
                         supplement.batch(),
                         supplement.key().tile(),
                         supplement.key().supplement(),
-                        catalog.tileMap().tiling())
+                        catalog.tileMap().tilings().of(supplement.dataset()))
                 .count();
         return Math.min(supplement.batch().bytes(), sources * supplement.batch().largestPiece());
     }
@@ -510,7 +510,7 @@ public final class PieceFetcher {
                                                     source,
                                                     dataset,
                                                     ModelWire.decode(cut.getHalo()),
-                                                    map.tiling()))
+                                                    map.tilings().of(dataset)))
                                     .stream())
                             .findFirst());
         } catch (TrixelException e) {

@@ -124,7 +124,7 @@ public final class SplitEstimator {
                         pieces.open(source.key()),
                         source.dataset(),
                         source.halo(),
-                        catalog.tileMap().tiling())
+                        catalog.tileMap().tilings().of(source.dataset()))
                 .patches(source.dataset(), _ -> true));
         long all = patches.stream().mapToLong(SplitEstimator::cellsOf).sum();
         List<CellSample.Cell> cells = new ArrayList<>();

@@ -95,6 +95,6 @@ final class SplitLimits {
     }
 
     private static TimeRange bucketOf(Tile tile, TileMap map) {
-        return map.tiling().baseOf(tile).period();
+        return map.tilings().baseOf(tile).period();
     }
 }

@@ -104,7 +104,7 @@ final class SplitProposer {
         LoadRequest.Builder request = LoadRequest.newBuilder().setWithTimeless(true);
         plans.stream()
                 .map(plan ->
-                        map.tiling().baseOf(plan.tileLoad().tile()).period().start())
+                        map.tilings().baseOf(plan.tileLoad().tile()).period().start())
                 .distinct()
                 .forEach(request::addBuckets);
         return LoadSurvey.take(network, map.federation().members(), request.build());

@@ -96,7 +96,7 @@ public final class TileLoadReporter {
 
         /** Hinted copies, and copies that wait to be swept, say nothing of how the map should change. */
         void add(Tile tile, long bytes) {
-            long bucket = map.tiling().baseOf(tile).period().start();
+            long bucket = map.tilings().baseOf(tile).period().start();
             if (buckets.contains(bucket) && map.keeps(self, tile)) {
                 totals.putBucketBytes(bucket, totals.getBucketBytesOrDefault(bucket, 0) + bytes);
             }
@@ -113,7 +113,7 @@ public final class TileLoadReporter {
                 busiest.add(reading);
             }
             // Children do not count: each split would lower the median, and so call for further splits.
-            if (map.tiling().baseOf(tile).equals(tile)) {
+            if (map.tilings().baseOf(tile).equals(tile)) {
                 unsplitSizes.add(bytes);
             }
         }

@@ -58,8 +58,8 @@ public final class TileMapService {
         List<TileLoad> leaves = leaves(map, survey, selection, request);
         return MapReply.newBuilder()
                 .setIndex(map.index())
-                .setTileLevel(map.tiling().level())
-                .setBucketMillis(map.tiling().bucketMillis())
+                .setTileLevel(map.tilings().base().level())
+                .setBucketMillis(map.tilings().base().bucketMillis())
                 .setSplits(map.splits().filter(split -> !split.isPending()).count())
                 .setPendingSplits(map.pendingSplits().size())
                 .setPendingMoves(map.moves().size())
@@ -94,7 +94,7 @@ public final class TileMapService {
 
     /** Lazy, since the times may span millions of buckets. */
     private static Stream<Tile> leavesOf(TileSelection selection, TileMap map) {
-        Tiling tiling = map.tiling();
+        Tiling tiling = map.tilings().base();
         List<Trixel> trixels = selection.trixels(tiling.level());
         Stream<TimeRange> periods = selection.isTimeless()
                 ? Stream.of(TimeRange.ALWAYS)
