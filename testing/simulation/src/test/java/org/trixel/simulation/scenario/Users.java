@@ -154,6 +154,15 @@ final class Users {
         long acknowledged = history.newestAcknowledged();
         OptionalLong pinned =
                 dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
+        run(question, pinned);
+    }
+
+    void runAtNewest(Question plain) {
+        run(adapt(plain), OptionalLong.empty());
+    }
+
+    private void run(Question question, OptionalLong pinned) {
+        long acknowledged = history.newestAcknowledged();
         requests.make(
                 "job",
                 question + " at " + pinned,
