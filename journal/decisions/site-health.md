@@ -7,7 +7,7 @@ Two of 24 nodes at a sixth of their speed cut large jobs from 3.0 to 1.3 a secon
 
 ## What is shared
 
-A *standing* only orders the nodes of one site that could do the same work. So a wrong one costs some balance, and never an answer or a byte between sites.
+*Fitness* only orders the nodes of one site that could do the same work. So a wrong one costs some balance, and never an answer or a byte between sites.
 
 | option | verdict |
 |---|---|

@@ -25,7 +25,7 @@ import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.health.GracefulStop;
-import org.trixel.node.health.OwnStanding;
+import org.trixel.node.health.OwnFitness;
 import org.trixel.node.ingest.ScratchFolder;
 import org.trixel.node.maintenance.gc.BallastFiles;
 import org.trixel.node.maintenance.gc.InitialRetention;
@@ -134,8 +134,8 @@ public final class Node implements AutoCloseable {
                 guard,
                 heap,
                 routes));
-        OwnStanding standing = own(new OwnStanding(network, services.coreUse()));
-        own(services.startWarmUp(standing));
+        OwnFitness fitness = own(new OwnFitness(network, services.coreUse()));
+        own(services.startWarmUp(fitness));
         gossip.announce(CrashReporter.recorded(dir));
         own(new InitialRetention(catalog, config.initialRetention()));
         Authenticator authenticator = new Authenticator(config.tokens(), catalog);
@@ -165,11 +165,11 @@ public final class Node implements AutoCloseable {
                 sink -> {
                     metrics.report(sink);
                     services.report(sink);
-                    standing.report(sink, catalog.view().federation().membersAt(self.site()));
+                    fitness.report(sink, catalog.view().federation().membersAt(self.site()));
                     wanScheduler.report(sink);
                     server.report(sink);
                 });
-        gracefulStop = new GracefulStop(standing::stops, catalog::handOver, routes::refuseJobs, guard::hasJobs);
+        gracefulStop = new GracefulStop(fitness::stops, catalog::handOver, routes::refuseJobs, guard::hasJobs);
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
     }
 

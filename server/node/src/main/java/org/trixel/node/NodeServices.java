@@ -8,7 +8,7 @@ import org.trixel.node.auth.Permissions;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.export.ExportService;
-import org.trixel.node.health.OwnStanding;
+import org.trixel.node.health.OwnFitness;
 import org.trixel.node.ingest.IngestServices;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.metrics.MetricSink;
@@ -69,8 +69,8 @@ public final class NodeServices implements AutoCloseable {
     }
 
     /** For a node whose process is its own. */
-    AutoCloseable startWarmUp(OwnStanding standing) {
-        return queries.startWarmUp(standing::warmsUpFor);
+    AutoCloseable startWarmUp(OwnFitness fitness) {
+        return queries.startWarmUp(fitness::warmsUpFor);
     }
 
     CoreUse coreUse() {

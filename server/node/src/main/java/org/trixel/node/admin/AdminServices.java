@@ -24,7 +24,7 @@ import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
-import org.trixel.node.rpc.Standing;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -113,7 +113,7 @@ public final class AdminServices {
                 .setClientConnections(clientConnections)
                 .setSiteSize(site.size())
                 .setPlaceInSite(Math.max(0, site.indexOf(network.self())))
-                .setIsAskedLast(network.standingOf(network.self()) != Standing.SERVING
+                .setIsAskedLast(network.fitnessOf(network.self()) != Fitness.SERVING
                         && !network.fittestOf(site).contains(network.self()))
                 .setSlowness((float) cpu.use().slowness())
                 .setLargeJobsWaiting(cpu.largeJobsUnderWay())

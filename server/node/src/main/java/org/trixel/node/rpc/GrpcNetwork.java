@@ -440,8 +440,8 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
-    public Standing standingOf(Member member) {
-        return isSuspect(member) || isSilent(member) ? Standing.DOWN : siteHealth.standingOf(member);
+    public Fitness fitnessOf(Member member) {
+        return isSuspect(member) || isSilent(member) ? Fitness.DOWN : siteHealth.fitnessOf(member);
     }
 
     @Override

@@ -96,7 +96,7 @@ final class HealthNews {
 
     /** For a node of this site that was late. It does not wait. */
     void doubt(Member node) {
-        if (isOpenToDoubt(node) && network.standingOf(node) != Standing.DOWN && isDue(checked, node, BETWEEN_CHECKS)) {
+        if (isOpenToDoubt(node) && network.fitnessOf(node) != Fitness.DOWN && isDue(checked, node, BETWEEN_CHECKS)) {
             Thread.startVirtualThread(() -> {
                 if (isSilent(node) && table.hasRoomForSilence()) {
                     report(node);
@@ -113,7 +113,7 @@ final class HealthNews {
         SilenceReport report = SilenceReport.newBuilder().setNode(node.name()).build();
         var _ = from(node, site.get()).stream()
                 .filter(other -> !other.equals(node) && !other.equals(network.self()))
-                .filter(other -> network.standingOf(other) != Standing.DOWN)
+                .filter(other -> network.fitnessOf(other) != Fitness.DOWN)
                 .limit(CONFIRMERS_TRIED)
                 .anyMatch(confirmer -> tell(confirmer, PeersGrpc.getReportSilenceMethod(), report, CONFIRMER_LIMIT));
     }

@@ -53,21 +53,21 @@ public interface PeerNetwork {
     default <Q> void probe(Member to, MethodDescriptor<Q, ?> method, Q request) {}
 
     /** By this node's own calls, and by what its site has told it. */
-    default Standing standingOf(Member member) {
-        return isSuspect(member) || isSilent(member) ? Standing.DOWN : Standing.SERVING;
+    default Fitness fitnessOf(Member member) {
+        return isSuspect(member) || isSilent(member) ? Fitness.DOWN : Fitness.SERVING;
     }
 
-    /** Those of the nodes that have the best {@link Standing} among them, in their order. */
+    /** Those of the nodes that have the best {@link Fitness} among them, in their order. */
     default List<Member> fittestOf(List<Member> nodes) {
         List<Member> fittest = new ArrayList<>(nodes.size());
-        Standing best = Standing.DOWN;
+        Fitness best = Fitness.DOWN;
         for (Member node : nodes) {
-            Standing standing = standingOf(node);
-            if (standing.compareTo(best) < 0) {
-                best = standing;
+            Fitness fitness = fitnessOf(node);
+            if (fitness.compareTo(best) < 0) {
+                best = fitness;
                 fittest.clear();
             }
-            if (standing == best) {
+            if (fitness == best) {
                 fittest.add(node);
             }
         }

@@ -248,7 +248,7 @@ public final class ScatterGather<T> {
             if (stragglerDetector == null || !attempt.nextHedge.isOver()) {
                 continue;
             }
-            boolean isSure = stragglerDetector.isLate(quiet) || network.standingOf(attempt.node) == Standing.DOWN;
+            boolean isSure = stragglerDetector.isLate(quiet) || network.fitnessOf(attempt.node) == Fitness.DOWN;
             if (isSure || (!attempt.isHedge && stragglerDetector.isInTail(atWork))) {
                 attempt.nextHedge = new IdleTimeout(PAUSE);
                 // The call may end before its connection would ping, and a frozen node would then be asked for ever.

@@ -11,7 +11,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.AvoidRequest;
 
 /**
- * This node's copy of its site's table of {@link Standing}s, which {@link HealthNews} fills. That a node is warming up
+ * This node's copy of its site's table of {@link Fitness}, which {@link HealthNews} fills. That a node is warming up
  * or stopping is a fact. That it is silent or slow is a <em>verdict</em>, which may be wrong, or true of all. So as in
  * outlier ejection, verdicts count against a fifth of the site at most, and every copy picks the same nodes. See {@code
  * journal/decisions/site-health.md}. Thread-safe.
@@ -39,27 +39,27 @@ final class SiteHealth {
         this.siteSize = siteSize;
     }
 
-    Standing standingOf(Member node) {
+    Fitness fitnessOf(Member node) {
         if (silent.contains(node)) {
             long before = silent.stream()
                     .filter(other -> BY_NAME.compare(other, node) < 0)
                     .count();
             if (before < maxVerdicts()) {
-                return Standing.DOWN;
+                return Fitness.DOWN;
             }
         }
         Notice notice = notices.get(node);
         if (notice == null) {
-            return Standing.SERVING;
+            return Fitness.SERVING;
         }
         if (notice.lease.isOver()) {
             notices.remove(node, notice);
-            return Standing.SERVING;
+            return Fitness.SERVING;
         }
         if (notice.said.getIsStopping()) {
-            return Standing.DOWN;
+            return Fitness.DOWN;
         }
-        return !notice.isVerdict() || verdictsBefore(notice) < maxVerdicts() ? Standing.SLOW : Standing.SERVING;
+        return !notice.isVerdict() || verdictsBefore(notice) < maxVerdicts() ? Fitness.SLOW : Fitness.SERVING;
     }
 
     private long verdictsBefore(Notice notice) {

@@ -19,7 +19,7 @@ public final class FakeNetwork implements PeerNetwork {
 
     public final RpcRoutes routes = new RpcRoutes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
-    public final Map<Member, Standing> standings = new ConcurrentHashMap<>();
+    public final Map<Member, Fitness> fitness = new ConcurrentHashMap<>();
     final Set<Member> doubted = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
@@ -52,8 +52,8 @@ public final class FakeNetwork implements PeerNetwork {
     }
 
     @Override
-    public Standing standingOf(Member member) {
-        return standings.getOrDefault(member, PeerNetwork.super.standingOf(member));
+    public Fitness fitnessOf(Member member) {
+        return fitness.getOrDefault(member, PeerNetwork.super.fitnessOf(member));
     }
 
     @Override

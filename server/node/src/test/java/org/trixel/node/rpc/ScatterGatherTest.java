@@ -206,7 +206,7 @@ class ScatterGatherTest {
 
     @Test
     void aSlowHolderIsAskedLastAtItsSiteButBeforeAnyOtherSite() {
-        network.standings.put(A1, Standing.SLOW);
+        network.fitness.put(A1, Fitness.SLOW);
         assertThat(run(Duration.ZERO, (_, items, answers) -> answer(items, items.size(), answers)))
                 .isEmpty();
         assertThat(asked).containsOnly(A2);
@@ -228,7 +228,7 @@ class ScatterGatherTest {
                 Threads.until(() -> network.doubted.contains(A1));
                 InterruptibleWaits.sleep(Duration.ofMillis(200));
                 counted.add(used.size() + " before the verdict");
-                network.standings.put(A1, Standing.DOWN);
+                network.fitness.put(A1, Fitness.DOWN);
                 InterruptibleWaits.sleep(Duration.ofDays(1));
             }
             answer(items, items.size(), answers);

@@ -35,19 +35,19 @@ class SiteHealthTest {
                         forAnHour().setSlowness(3 + site.indexOf(node) % 4).build();
                 news.add(random.nextInt(8) == 0 ? table -> table.beginSilence(node) : table -> table.heard(node, slow));
             }
-            List<Standing> first = standingsAfter(news, site);
+            List<Fitness> first = fitnessAfter(news, site);
             Collections.shuffle(news, random);
 
-            assertThat(standingsAfter(news, site)).isEqualTo(first);
-            assertThat(site.size() - Collections.frequency(first, Standing.SERVING))
+            assertThat(fitnessAfter(news, site)).isEqualTo(first);
+            assertThat(site.size() - Collections.frequency(first, Fitness.SERVING))
                     .isBetween(Math.min(1, news.size()), Math.max(1, site.size() / 5));
         }
     }
 
-    private static List<Standing> standingsAfter(List<Consumer<SiteHealth>> news, List<Member> site) {
+    private static List<Fitness> fitnessAfter(List<Consumer<SiteHealth>> news, List<Member> site) {
         SiteHealth table = new SiteHealth(site::size);
         news.forEach(each -> each.accept(table));
-        return site.stream().map(table::standingOf).toList();
+        return site.stream().map(table::fitnessOf).toList();
     }
 
     @Test
@@ -60,12 +60,12 @@ class SiteHealthTest {
         table.heard(site.get(3), forAnHour().build());
         table.heard(site.get(4), forAnHour().setIsStopping(true).build());
 
-        assertThat(site.stream().limit(5).map(table::standingOf))
-                .containsExactly(Standing.SERVING, Standing.SLOW, Standing.DOWN, Standing.SLOW, Standing.DOWN);
+        assertThat(site.stream().limit(5).map(table::fitnessOf))
+                .containsExactly(Fitness.SERVING, Fitness.SLOW, Fitness.DOWN, Fitness.SLOW, Fitness.DOWN);
 
         table.endSilence(site.get(2));
         table.heard(site.get(3), AvoidRequest.getDefaultInstance());
-        assertThat(site.stream().limit(4).map(table::standingOf))
-                .containsExactly(Standing.SLOW, Standing.SLOW, Standing.SERVING, Standing.SERVING);
+        assertThat(site.stream().limit(4).map(table::fitnessOf))
+                .containsExactly(Fitness.SLOW, Fitness.SLOW, Fitness.SERVING, Fitness.SERVING);
     }
 }

@@ -18,7 +18,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
-import org.trixel.node.rpc.Standing;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.StragglerDetector;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -222,7 +222,7 @@ final class ChunkDispatcher {
     private boolean isDown(Member merger) {
         return !merger.equals(network.self())
                 && network.isAtThisSite(merger)
-                && network.standingOf(merger) == Standing.DOWN;
+                && network.fitnessOf(merger) == Fitness.DOWN;
     }
 
     /** Other sites may hold most of the chunks under way, and yet the job must never depend on them. */

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.model.federation.Member;
 import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.rpc.PeerNetwork;
-import org.trixel.node.rpc.Standing;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.scheduler.CoreUse;
 import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -25,8 +25,8 @@ import org.trixel.protocol.v1.Empty;
  * SlownessJudge} finds it slow, and as it stops. Each notice is a lease, which is renewed for as long as it holds. See
  * {@code journal/decisions/site-health.md}. Thread-safe.
  */
-public final class OwnStanding implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(OwnStanding.class);
+public final class OwnFitness implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnFitness.class);
     private static final Duration TICK = Duration.ofMillis(400);
     private static final Duration LEASE = Duration.ofSeconds(45);
     private static final Duration RENEWAL = LEASE.dividedBy(3);
@@ -48,10 +48,10 @@ public final class OwnStanding implements AutoCloseable {
     private double slownessTold;
     private IdleTimeout untilRenewal = new IdleTimeout(RENEWAL);
 
-    public OwnStanding(PeerNetwork network, CoreUse cores) {
+    public OwnFitness(PeerNetwork network, CoreUse cores) {
         this.network = network;
         this.cores = cores;
-        task = new PeriodicTask("own-standing", TICK, this::review);
+        task = new PeriodicTask("own-fitness", TICK, this::review);
     }
 
     /** Replaces the time that was given before. The site is told even of none. */
@@ -79,15 +79,15 @@ public final class OwnStanding implements AutoCloseable {
     }
 
     public void report(MetricSink metrics, List<Member> site) {
-        for (Standing standing : Standing.values()) {
+        for (Fitness fitness : Fitness.values()) {
             metrics.gauge(
                     "trixel_site_nodes",
                     "The nodes of this site, as this node judges them.",
                     site.stream()
-                            .filter(node -> network.standingOf(node) == standing)
+                            .filter(node -> network.fitnessOf(node) == fitness)
                             .count(),
-                    "standing",
-                    standing.name().toLowerCase(Locale.ROOT));
+                    "fitness",
+                    fitness.name().toLowerCase(Locale.ROOT));
         }
         metrics.gauge(
                 "trixel_slowness_percent",
