@@ -186,6 +186,7 @@ public final class CatalogReplica implements AutoCloseable {
             // An acknowledgement then rests on nodes without a seat too, which have the entry in no log.
             store.sync();
         }
+        view.recentChanges().add(head().getVersion(), outcome.head().getVersion(), outcome.cellChange());
         switch (outcome.kind()) {
             case CREATE,
                     BEGIN_WIDENING,

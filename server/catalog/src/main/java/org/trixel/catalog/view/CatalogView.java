@@ -147,6 +147,12 @@ public interface CatalogView {
     List<StoredBatch> batches(DatasetId dataset, TimeRange times, long snapshot);
 
     /**
+     * Whether two snapshots show the same cells of some datasets at some times, by the same rules. False if in doubt, as it is of
+     * all but recent versions.
+     */
+    boolean readsAlike(Collection<DatasetId> datasets, TimeRange times, long earlier, long later);
+
+    /**
      * The newest version's {@link #batches}, for maintenance: one in memory at a time, in no useful order, until the
      * visitor returns false. Those that are compacted or collected meanwhile may be missed. The visitor must not wait.
      */

@@ -83,6 +83,54 @@ class VisibilityTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void versionsAreSaidToReadAlikeOnlyIfTheyDo(long seed) {
+        Random random = new Random(seed);
+        List<DatasetId> rain = List.of(Samples.RAIN.id());
+        int alike = 0;
+        try (TestLog log = new TestLog(folder)) {
+            for (long version = 1; version <= 120; version++) {
+                long hour = random.nextInt(HOURS);
+                var _ = switch (random.nextInt(4)) {
+                    case 0 -> log.delete(Samples.deleteHours(hour, hour + random.nextInt(9)));
+                    case 1 -> log.commit(granule(log, "orbit", hour * HOUR));
+                    default -> log.commit(Samples.steps(log.view, hour, hour + 1 + random.nextInt(5)));
+                };
+                for (long earlier = Math.max(0, version - 4); earlier < version; earlier++) {
+                    long start = random.nextInt(HOURS) * HOUR;
+                    TimeRange times = new TimeRange(start, start + random.nextInt(1, 15) * HOUR);
+                    if (log.view.readsAlike(rain, times, earlier, version)) {
+                        assertThat(rainAt(log.view, times, earlier)).isEqualTo(rainAt(log.view, times, version));
+                        alike++;
+                    }
+                }
+            }
+        }
+        assertThat(alike).isGreaterThan(100);
+    }
+
+    private static List<String> rainAt(CatalogView view, TimeRange times, long snapshot) {
+        return view.batches(Samples.RAIN.id(), times, snapshot).stream()
+                .map(batch -> batch + " " + batch.stepsIn(times, snapshot))
+                .toList();
+    }
+
+    @Test
+    void aVersionThatDoesNotSayWhatItChangedIsTakenToChangeEverything() {
+        try (TestLog log = new TestLog(folder)) {
+            List<DatasetId> rain = List.of(Samples.RAIN.id());
+            log.commit(granule(log, "orbit", 0));
+            log.delete(Samples.delete(Samples.SWATH).setGranule("absent").build());
+            log.commit(granule(log, "orbit", 0));
+            assertThat(log.view.readsAlike(rain, TimeRange.ALWAYS, 0, 1)).isTrue();
+            assertThat(log.view.readsAlike(rain, TimeRange.ALWAYS, 2, 3)).isTrue();
+            assertThat(log.view.readsAlike(rain, TimeRange.ALWAYS, 0, 3)).isFalse();
+            assertThat(log.view.readsAlike(rain, TimeRange.ALWAYS, 2, 4)).isFalse();
+            assertThat(log.view.readsAlike(rain, TimeRange.ALWAYS, 3, 2)).isFalse();
+        }
+    }
+
     @Test
     void theIngestsAroundATileIncludeHiddenOnesAndThoseWhosePiecesLieFarFromTheirTimes() {
         try (TestLog log = new TestLog(folder)) {

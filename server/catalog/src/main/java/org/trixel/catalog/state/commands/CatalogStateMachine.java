@@ -14,6 +14,7 @@ import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.state.limits.UnknownEntry;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.BackupHolds;
+import org.trixel.catalog.state.tables.CellChange;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.RefusalTable;
@@ -58,12 +59,13 @@ public final class CatalogStateMachine {
             PendingWrites pendingWrites,
             Set<UUID> released,
             Optional<String> changedDataset,
+            Optional<CellChange> cellChange,
             Command.KindCase kind,
             long value,
             @Nullable RuntimeException refusal) {
         public Outcome withHistory(long history) {
             Head chained = head.toBuilder().setHistory(history).build();
-            return new Outcome(chained, map, pendingWrites, released, changedDataset, kind, value, refusal);
+            return new Outcome(chained, map, pendingWrites, released, changedDataset, cellChange, kind, value, refusal);
         }
     }
 
@@ -106,6 +108,7 @@ public final class CatalogStateMachine {
                     transition.pendingWrites().unmetered(),
                     transition.released(),
                     transition.changedDataset(),
+                    transition.cellChange(),
                     command.getKindCase(),
                     value,
                     null);
@@ -215,7 +218,15 @@ public final class CatalogStateMachine {
     private static Outcome unchanged(
             Head head, TileMap map, PendingWrites refusalRecord, @Nullable RuntimeException refusal) {
         return new Outcome(
-                head, map, refusalRecord, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
+                head,
+                map,
+                refusalRecord,
+                Set.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Command.KindCase.KIND_NOT_SET,
+                0,
+                refusal);
     }
 
     private static Entry withoutCommand(Entry entry) {

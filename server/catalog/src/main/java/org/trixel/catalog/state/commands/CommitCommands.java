@@ -348,6 +348,7 @@ final class CommitCommands {
     }
 
     void put(BatchRecord batch) {
+        transition.noteCellsChanged(dataset.id(), ModelWire.decode(batch.getTimes()));
         record(batch);
         GarbageCollection.noteIfHidden(transition, batch);
         DeadSpaceIndex.note(transition.pendingWrites(), batch);

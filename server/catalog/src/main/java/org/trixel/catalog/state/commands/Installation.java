@@ -26,6 +26,7 @@ import org.trixel.catalog.v1.UnitRecord;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 
 /**
@@ -288,6 +289,8 @@ final class Installation {
                 .setDataset(state.getDataset());
         head.clearInstallation();
         transition.advanceTo(version);
+        // Earlier entries wrote most of its rows.
+        transition.noteCellsChanged(dataset.id(), TimeRange.ALWAYS);
         LeaseCommands.end(transition, ingest);
         transition.pendingWrites().put(CatalogTable.INGEST_IDS.key.and(ingest.toString()), outcome.build());
         if (chosen.cardinality() == bulk.getPages()) {

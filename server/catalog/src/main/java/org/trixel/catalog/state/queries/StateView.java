@@ -89,6 +89,7 @@ public final class StateView implements CatalogView {
     private final CompactionReadGuard compactionReadGuard =
             new CompactionReadGuard(() -> storedHead().getLastCompaction());
     private final BatchSearches searches;
+    private final RecentChanges recentChanges = new RecentChanges();
     private final Semaphore jobReads = new Semaphore(MAX_JOB_READS);
 
     private volatile Published published;
@@ -233,6 +234,10 @@ public final class StateView implements CatalogView {
 
     public CompactionReadGuard compactionReadGuard() {
         return compactionReadGuard;
+    }
+
+    public RecentChanges recentChanges() {
+        return recentChanges;
     }
 
     /** Never behind the head. */
@@ -401,6 +406,11 @@ public final class StateView implements CatalogView {
     @Override
     public List<StoredBatch> batches(DatasetId dataset, TimeRange times, long snapshot) {
         return searches.batches(dataset, times, snapshot);
+    }
+
+    @Override
+    public boolean readsAlike(Collection<DatasetId> datasets, TimeRange times, long earlier, long later) {
+        return recentChanges.leaveAlone(datasets, times, earlier, later);
     }
 
     @Override

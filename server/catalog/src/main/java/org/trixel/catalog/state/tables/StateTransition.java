@@ -12,6 +12,8 @@ import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Head;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.time.TimeRange;
 
 /**
  * The transaction in which one log entry is applied. A command reads the state from before the entry through it, and
@@ -28,6 +30,7 @@ public final class StateTransition {
     private final Set<UUID> released = new HashSet<>();
     private TileMap map;
     private Optional<String> changedDataset = Optional.empty();
+    private Optional<CellChange> cellChange = Optional.empty();
 
     public StateTransition(StoreReader store, EntryBudget budget, Head.Builder head, TileMap map, CopyRule copyRule) {
         this.store = new MeteredReader(store, budget);
@@ -75,6 +78,17 @@ public final class StateTransition {
 
     public void setChangedDataset(String name) {
         changedDataset = Optional.of(name);
+    }
+
+    /** What the entry's version changes, if it makes one and has said so. */
+    public Optional<CellChange> cellChange() {
+        return cellChange;
+    }
+
+    /** An entry changes the cells of one dataset at most. */
+    public void noteCellsChanged(DatasetId dataset, TimeRange times) {
+        cellChange = Optional.of(new CellChange(
+                dataset, cellChange.map(noted -> noted.times().span(times)).orElse(times)));
     }
 
     public CopyRule copyRule() {

@@ -13,6 +13,7 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.plan.PositionsJob;
+import org.trixel.node.query.plan.ReadSet;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
@@ -20,6 +21,7 @@ import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.JobGate;
 import org.trixel.node.scheduler.JobQueue;
+import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultWire;
@@ -217,8 +219,13 @@ public final class JobCoordinator {
                 if (!guess.record().getDetached()
                         && JobPlan.isSentWhole(guess.record())
                         && request.getDoneChunksCount() == 0) {
-                    early.begin(
-                            guess.record(), out -> streams.deliver(admission.guessed(guess), request, traffic, out));
+                    early.begin(guess.record(), out -> {
+                        JobPlan guessed = admission.guessed(guess);
+                        early.advancesWith(ChunkStreams.shareOf(guessed));
+                        try (var _ = admission.hold(guessed)) {
+                            streams.deliver(guessed, request, traffic, out);
+                        }
+                    });
                 }
             };
             JobPlan plan = request.hasSubmission()
@@ -235,9 +242,11 @@ public final class JobCoordinator {
                 if (!request.getOmitLayout()) {
                     sendLayout(plan, request, withPositions(plan, request, traffic, replies), replies);
                 }
-                signs.follow(ChunkStreams.shareOf(plan)::steps);
+                JobShare share = ChunkStreams.shareOf(plan);
+                signs.follow(() -> share.steps() + early.steps());
                 JobLog.fetching(plan.record(), request, () -> {
-                    if (!early.finish(plan.record())) {
+                    if (!early.finish(
+                            plan.record(), guess -> ReadSet.of(plan).isAlikeAt(guess, plan.snapshot(), catalog))) {
                         early.close();
                         Runnable delivery = () -> streams.deliver(plan, request, traffic, replies);
                         // Any other job is cancelled by the end of its call, and is spared the extra thread.

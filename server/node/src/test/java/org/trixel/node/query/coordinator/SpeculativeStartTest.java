@@ -43,7 +43,7 @@ class SpeculativeStartTest {
             early.begin(GUESS, this::sendTwoFrames);
             awaitWorker(Thread.State.TIMED_WAITING);
             assertThat(sent).isEmpty();
-            assertThat(early.finish(GUESS)).isTrue();
+            assertThat(early.finish(GUESS, _ -> false)).isTrue();
             assertThat(sent).hasSize(2);
         }
     }
@@ -54,10 +54,35 @@ class SpeculativeStartTest {
                 List.of(GUESS.toBuilder().setSnapshot(8), GUESS.toBuilder().setDatasets(0, "rain anew"))) {
             try (SpeculativeStart early = new SpeculativeStart(sent::add, FOR_EVER)) {
                 early.begin(GUESS, this::sendTwoFrames);
-                assertThat(early.finish(confirmed.build())).isFalse();
+                assertThat(early.finish(confirmed.build(), _ -> confirmed.getSnapshot() == 7))
+                        .isFalse();
             }
         }
         assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void aCommitOfOtherCellsKeepsTheWork() {
+        try (SpeculativeStart early = new SpeculativeStart(sent::add, FOR_EVER)) {
+            early.begin(GUESS, this::sendTwoFrames);
+            assertThat(early.finish(GUESS.toBuilder().setSnapshot(8).build(), guessed -> guessed == 7))
+                    .isTrue();
+        }
+        assertThat(sent).hasSize(2);
+    }
+
+    @Test
+    void theClientResumesIfTheGuessedVersionExpiresUnderKeptWork() {
+        try (SpeculativeStart early = new SpeculativeStart(sent::add, FOR_EVER)) {
+            early.begin(GUESS, out -> {
+                sendTwoFrames(out);
+                throw new TrixelException(ErrorCode.EXPIRED_SNAPSHOT, "Version 7 has expired.");
+            });
+            assertThatThrownBy(
+                            () -> early.finish(GUESS.toBuilder().setSnapshot(8).build(), _ -> true))
+                    .isInstanceOfSatisfying(
+                            TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
+        }
     }
 
     @Test
@@ -65,7 +90,7 @@ class SpeculativeStartTest {
         try (SpeculativeStart early = new SpeculativeStart(sent::add, Duration.ZERO)) {
             early.begin(GUESS, this::sendTwoFrames);
             awaitWorker(Thread.State.TERMINATED);
-            assertThat(early.finish(GUESS)).isFalse();
+            assertThat(early.finish(GUESS, _ -> false)).isFalse();
         }
         assertThat(sent).isEmpty();
     }
@@ -79,14 +104,14 @@ class SpeculativeStartTest {
                 throw failure;
             });
             awaitWorker(Thread.State.TERMINATED);
-            assertThat(early.finish(GUESS)).isFalse();
+            assertThat(early.finish(GUESS, _ -> false)).isFalse();
         }
         try (SpeculativeStart early = new SpeculativeStart(sent::add, FOR_EVER)) {
             early.begin(GUESS, out -> {
                 sendTwoFrames(out);
                 throw failure;
             });
-            assertThatThrownBy(() -> early.finish(GUESS)).isSameAs(failure);
+            assertThatThrownBy(() -> early.finish(GUESS, _ -> false)).isSameAs(failure);
         }
     }
 }
