@@ -85,7 +85,8 @@ public final class Census {
     }
 
     private void startAJobFalsely() {
-        new FalseStart(cluster, /* isPeaceful= */ true).between(this::ingest, () -> users.runAtNewest(WITH_AN_EXCHANGE));
+        new FalseStart(cluster, /* isPeaceful= */ true)
+                .between(this::ingest, () -> users.runAtNewest(WITH_AN_EXCHANGE));
     }
 
     private record Call(Host from, Host to, String method) {}
