@@ -227,23 +227,19 @@ final class VoterAssignment {
                         .findFirst());
     }
 
-    /** For any thread. The nearest sound voter gets the lead, so that it stays at this site if it can. */
+    /** For any thread. The lead stays at this site if it can. */
     void handOver(RaftVoter leader) throws InterruptedException, IOException {
-        Map<VoterSeat, Duration> silences = leader.silences();
-        List<VoterSeat> nearestFirst = leader.seats().stream()
-                .filter(silences::containsKey)
-                .sorted(Comparator.comparing((VoterSeat seat) ->
-                                requireNonNull(silences.get(seat)).compareTo(LATELY) > 0)
-                        .thenComparing(
-                                seat -> !nodeOf(seat).site().equals(node.self().site())))
-                .toList();
-        for (VoterSeat seat : nearestFirst) {
-            Description answer = peers.describe(List.of(nodeOf(seat))).get(nodeOf(seat));
-            if (answer != null && isFitToLead(seat, answer)) {
-                LOG.info("Transferring leadership to {}, since this node stops.", seat.id());
-                var _ = InterruptibleWaits.join(leader.transferLeadership(seat).exceptionally(_ -> false));
-                return;
-            }
+        List<VoterSeat> live = List.copyOf(Maps.filterValues(leader.silences(), silence -> silence.compareTo(LATELY) < 0)
+                .keySet());
+        Map<Member, Description> answers =
+                peers.describe(live.stream().map(this::nodeOf).toList());
+        Optional<VoterSeat> successor = live.stream()
+                .filter(leader.seats()::contains)
+                .filter(seat -> isFitToLead(seat, answers.getOrDefault(nodeOf(seat), Description.getDefaultInstance())))
+                .min(Comparator.comparing(seat -> !nodeOf(seat).site().equals(node.self().site())));
+        if (successor.isPresent()) {
+            LOG.info("Transferring leadership to {}, since this node stops.", successor.get().id());
+            var _ = InterruptibleWaits.join(leader.transferLeadership(successor.get()).exceptionally(_ -> false));
         }
     }
 
