@@ -147,6 +147,26 @@ public final class ExactSums {
         }
     }
 
+    /** Adds {@code (highs * 2^32 + lows) * 2^exponent}. Neither number may be beyond 2^53. */
+    public void addFixed(int index, long highs, long lows, int exponent) {
+        if (exponent < Double.MIN_EXPONENT || exponent > Double.MAX_EXPONENT - 96) {
+            changeWide(index, sum -> {
+                sum.add(highs, exponent + Integer.SIZE);
+                sum.add(lows, exponent);
+            });
+            return;
+        }
+        double quantum = Double.longBitsToDouble((long) (exponent + Double.MAX_EXPONENT) << 52);
+        double high = highs * 0x1p32;
+        double low = (double) lows;
+        double sum = high + low;
+        double error = errorOfSum(high, low, sum);
+        addShort(index, sum * quantum);
+        if (error != 0) {
+            add(index, error * quantum);
+        }
+    }
+
     /** Knuth's two-sum: what {@code sum = a + b} lost by rounding. */
     public static double errorOfSum(double a, double b, double sum) {
         double fromB = sum - a;

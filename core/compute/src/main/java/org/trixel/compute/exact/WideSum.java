@@ -44,7 +44,7 @@ final class WideSum {
         }
     }
 
-    private void add(long mantissa, int exponent) {
+    void add(long mantissa, int exponent) {
         if (mantissa == 0) {
             return;
         }

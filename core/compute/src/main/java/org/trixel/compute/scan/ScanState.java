@@ -173,7 +173,7 @@ public final class ScanState {
     }
 
     /** {@link GroupState#NO_GROUP} for a group that this pass does not ask about. */
-    int groupIndexOf(long key) {
+    public int groupIndexOf(long key) {
         return quantileQuery.isFirst() ? groups.add(key) : groups.find(key);
     }
 

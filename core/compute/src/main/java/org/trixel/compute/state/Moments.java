@@ -141,6 +141,16 @@ public final class Moments implements ValueState, MergedState {
         sums.add(groupIndex, high, low);
     }
 
+    /** Adds {@code (highs * 2^32 + lows) * 2^exponent} to a sum, or to a sum of squares. */
+    public void addFixed(Part part, int groupIndex, long highs, long lows, int exponent) {
+        (part == Part.SUM ? sums : squares).addFixed(groupIndex, highs, lows, exponent);
+    }
+
+    /** Counts nothing. */
+    public void addToSum(int groupIndex, double value, long times) {
+        sums.addProduct(groupIndex, value, (double) times);
+    }
+
     public void addCounts(int[] groupIndexes, long[] more, int count) {
         for (int i = 0; i < count; i++) {
             if (groupIndexes[i] != NO_GROUP) {
