@@ -5,13 +5,18 @@ work. So the calls here are per batch. See journal/measurements/python-client.md
 """
 
 import itertools
+import struct
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numcodecs import zstd
+from numpy.typing import NDArray
 
 from trixel.result.header import Values
 from trixel.v1.result_pb2 import BlockProto
+
+_HEADER = struct.Struct("<3i")
+_NO_DIVISOR = -1
 
 
 def groups_in(block: BlockProto) -> int:
@@ -21,7 +26,9 @@ def groups_in(block: BlockProto) -> int:
 def values_of(blocks: Sequence[BlockProto]) -> list[Values]:
     """For each entry, the values of one block after another."""
     sizes = [groups_in(block) for block in blocks]
-    return [_entry(blocks, sizes, entry) for entry in range(len(blocks[0].values))]
+    divisors = [[_NO_DIVISOR] * len(blocks) for _ in blocks[0].values]
+    entries = [_entry(blocks, sizes, entry, own) for entry, own in enumerate(divisors)]
+    return [_quotients(values, entries, sizes, own) for values, own in zip(entries, divisors, strict=True)]
 
 
 def runs_of(blocks: Sequence[BlockProto]) -> Iterator[tuple[int, list[Values]]]:
@@ -35,13 +42,20 @@ def runs_of(blocks: Sequence[BlockProto]) -> Iterator[tuple[int, list[Values]]]:
         yield shift + start, [values[start:end] for values in entries]
 
 
-def _entry(blocks: Sequence[BlockProto], sizes: list[int], entry: int) -> Values:
+def _entry(blocks: Sequence[BlockProto], sizes: list[int], entry: int, divisors: list[int]) -> Values:
+    """Gives numerators for a block that has a divisor, whose entry it then notes in `divisors`."""
     packings = [block.packings[entry] if block.packed_groups else None for block in blocks]
     parts = {}
     for packing in set(packings):
         alike = [i for i, own in enumerate(packings) if own == packing]
         lengths = [sizes[i] for i in alike]
-        values = _unpacked([blocks[i].values[entry] for i in alike], packing, lengths).reshape(sum(lengths))
+        packed = [blocks[i].values[entry] for i in alike]
+        if packing == BlockProto.FLOAT_PLANES:
+            values, found = _float_planes(packed, lengths)
+            for i, divisor in zip(alike, found, strict=True):
+                divisors[i] = divisor
+        else:
+            values = _unpacked(packed, packing, lengths).reshape(sum(lengths))
         if len(alike) == len(blocks):
             return values
         parts[packing] = _cut(values.data, lengths)
@@ -59,6 +73,48 @@ def _unpacked(packed: list[bytes], packing: int | None, sizes: list[int]) -> Val
     planes = list(_cut(memoryview(plain), [size for size in sizes for _ in range(4)]))
     by_byte = [np.frombuffer(b"".join(planes[byte::4]), np.uint8) for byte in range(4)]
     return np.stack(by_byte, axis=1).view("<i4").astype("<f8")
+
+
+def _float_planes(packed: list[bytes], sizes: list[int]) -> tuple[Values, list[int]]:
+    """The values or their numerators, and each block's divisor."""
+    content = memoryview(zstd.decompress(b"".join(packed)))
+    planes: list[list[bytes | memoryview]] = [[] for _ in range(8)]
+    stored, missing, divisors, at = [], [], [], 0
+    for size in sizes:
+        count, width, divisor = _HEADER.unpack_from(content, at)
+        lengths = [_HEADER.size, *[(size + 63) // 64 * 8] * 2, *[count] * width]
+        _, are_stored, are_missing, *own = _cut(content[at:], lengths)
+        at += sum(lengths)
+        stored.append(are_stored)
+        missing.append(are_missing)
+        divisors.append(divisor)
+        for plane, part in zip(planes, [bytes(count)] * (8 - width) + own, strict=True):
+            plane.append(part)
+    numbers = np.stack([np.frombuffer(b"".join(plane), np.uint8) for plane in planes], axis=1).view("<f8")
+    values = np.zeros(sum(sizes), "<f8")
+    values[_set_bits(stored, sizes)] = numbers[:, 0]
+    values[_set_bits(missing, sizes)] = np.nan
+    return values, divisors
+
+
+def _set_bits(bitmaps: list[memoryview], sizes: list[int]) -> NDArray[np.intp]:
+    bits = np.unpackbits(np.frombuffer(b"".join(bitmaps), np.uint8), bitorder="little")
+    padded = _cut(bits.data, [8 * len(bitmap) for bitmap in bitmaps])
+    return np.flatnonzero(np.frombuffer(b"".join(own[:size] for own, size in zip(padded, sizes, strict=True)), bool))
+
+
+def _quotients(values: Values, entries: list[Values], sizes: list[int], divisors: list[int]) -> Values:
+    end = 0
+    for divisor, run in itertools.groupby(zip(divisors, sizes, strict=True), lambda block: block[0]):
+        start, end = end, end + sum(size for _, size in run)
+        if divisor != _NO_DIVISOR:
+            values = values if values.flags.writeable else values.copy()
+            part = values[start:end]
+            with np.errstate(invalid="ignore", under="ignore"):
+                part /= entries[divisor][start:end]
+            # Processors differ in the NaN that they make.
+            np.putmask(part, np.isnan(part), np.nan)
+    return values
 
 
 def _cut(whole: memoryview, sizes: list[int]) -> Iterator[memoryview]:

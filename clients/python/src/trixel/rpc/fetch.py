@@ -108,6 +108,7 @@ class Download:
         return FetchRequest(
             job=self._job,
             accepts_packed=True,
+            accepts_float_planes=True,
             timeout_millis=int(1000 * self._federation.timeout_seconds),
             catalog_timeout_millis=self._advance.millis_for_try(node),
             age_millis=int(1000 * (time.monotonic() - self._began)),

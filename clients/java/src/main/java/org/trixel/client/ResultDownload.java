@@ -156,6 +156,7 @@ final class ResultDownload {
                 .setJob(job.toString())
                 .setPart(part)
                 .setAcceptsPacked(true)
+                .setAcceptsFloatPlanes(true)
                 .setTimeoutMillis(timeout.toMillis())
                 .setAgeMillis(age.elapsed().toMillis())
                 .setCatalogTimeoutMillis(millis);

@@ -89,7 +89,8 @@ class GroupSinkTest {
     @MethodSource("seeds")
     void totalsBeyondALongAreExactAtAnyExponent(int seed) {
         Random random = new Random(seed);
-        Job job = RandomJobs.bind("{from: d, time: [2020-02-28, 2020-03-02], compute: {s: sum(d.a)}}", archives(random));
+        Job job =
+                RandomJobs.bind("{from: d, time: [2020-02-28, 2020-03-02], compute: {s: sum(d.a)}}", archives(random));
         Chunk chunk = job.chunks(TILING).iterator().next();
         ScanState state = new ScanState(job, chunk, new byte[0], true);
         GroupRuns runs = new GridGroups(job, state).of(0, 0, 1).runsOf(0);

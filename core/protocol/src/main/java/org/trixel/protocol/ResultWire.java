@@ -66,14 +66,14 @@ public final class ResultWire {
 
     /** Gives the block as a series of small messages. */
     public static void encode(ResultBlock block, Consumer<BlockProto> messages) {
-        encode(block, /* packs= */ false, messages);
+        encode(block, BlockCompression.NONE, messages);
     }
 
-    public static void encode(ResultBlock block, boolean packs, Consumer<BlockProto> messages) {
+    public static void encode(ResultBlock block, BlockCompression compression, Consumer<BlockProto> messages) {
         int groups = block.values()[0].length;
         int stride = groupsAMessage(block.values().length);
         for (int from = 0; from < groups; from += stride) {
-            messages.accept(slice(block, from, Math.min(groups, from + stride), packs));
+            messages.accept(slice(block, from, Math.min(groups, from + stride), compression));
         }
     }
 
@@ -89,13 +89,18 @@ public final class ResultWire {
         }
     }
 
-    /** For a receiver that reads no packed blocks. */
-    public static JobFrame unpacked(JobFrame frame) {
+    /** The frame itself, unless it has a block that a receiver with this compression cannot read. */
+    public static JobFrame readableWith(BlockCompression compression, JobFrame frame) {
         BlockProto block = frame.getBlock();
-        return block.getPackedGroups() == 0
+        boolean isReadable = switch (compression) {
+            case NONE -> block.getPackedGroups() == 0;
+            case BASIC -> !block.getPackingsList().contains(BlockProto.Packing.FLOAT_PLANES);
+            case PLANES -> true;
+        };
+        return isReadable
                 ? frame
                 : frame.toBuilder()
-                        .setBlock(slice(decode(block), 0, block.getPackedGroups(), /* packs= */ false))
+                        .setBlock(slice(decode(block), 0, block.getPackedGroups(), compression))
                         .build();
     }
 
@@ -104,19 +109,18 @@ public final class ResultWire {
     }
 
     public static ResultBlock decode(BlockProto message) {
-        double[][] values = new double[message.getValuesCount()][];
-        for (int entry = 0; entry < values.length; entry++) {
-            values[entry] = message.getPackedGroups() > 0
-                    ? PackedValues.unpack(message, entry)
-                    : PackedValues.valuesOf(message.getValues(entry).asReadOnlyByteBuffer());
-        }
+        double[][] values = message.getPackedGroups() > 0
+                ? PackedValues.unpack(message)
+                : message.getValuesList().stream()
+                        .map(entry -> PackedValues.valuesOf(entry.asReadOnlyByteBuffer()))
+                        .toArray(double[][]::new);
         return message.getTrixelsCount() == 0
                 ? new ResultBlock.Dense(message.getFirstGroup(), values)
                 : new ResultBlock.Sparse(
                         Ints.toArray(message.getPeriodsList()), Longs.toArray(message.getTrixelsList()), values);
     }
 
-    private static BlockProto slice(ResultBlock block, int from, int to, boolean packs) {
+    private static BlockProto slice(ResultBlock block, int from, int to, BlockCompression compression) {
         BlockProto.Builder message = BlockProto.newBuilder();
         switch (block) {
             case ResultBlock.Dense dense -> message.setFirstGroup(dense.firstGroup() + from);
@@ -126,12 +130,12 @@ public final class ResultWire {
                 }
             }
         }
-        for (double[] values : block.values()) {
-            if (packs) {
-                PackedValues.pack(values, from, to, message.setPackedGroups(to - from));
-            } else {
+        if (compression == BlockCompression.NONE) {
+            for (double[] values : block.values()) {
                 message.addValues(UnsafeByteOperations.unsafeWrap(PackedValues.bytesOf(values, from, to)));
             }
+        } else {
+            PackedValues.pack(block.values(), from, to, compression, message);
         }
         return message.build();
     }

@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.protocol.v1.BlockProto;
+import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 
 class PackedValuesTest {
@@ -33,10 +34,66 @@ class PackedValuesTest {
             List<BlockProto> plain = new ArrayList<>();
             List<BlockProto> unpacked = new ArrayList<>();
             ResultWire.encode(block, plain::add);
-            ResultWire.encode(block, /* packs= */ true, packed -> unpacked.add(unpack(packed)));
+            ResultWire.encode(
+                    block, BlockCompression.values()[1 + round / 100 % 2], packed -> unpacked.add(unpack(packed)));
 
             assertThat(unpacked).as("round %s", round).isEqualTo(plain);
         }
+    }
+
+    @Test
+    void meansComeBackWhateverTheirCounts() {
+        Random random = new Random(38);
+        for (int round = 0; round < 2000; round++) {
+            double[][] values = meansAndCounts(random, 1 + random.nextInt(300));
+            for (int change = random.nextInt(3); change > 0; change--) {
+                values[random.nextInt(2)][random.nextInt(values[0].length)] =
+                        random.nextBoolean() ? AWKWARD[random.nextInt(AWKWARD.length)] : random.nextGaussian();
+            }
+            assertThat(unpack(only(values, BlockCompression.PLANES)))
+                    .as("round %s", round)
+                    .isEqualTo(only(values, BlockCompression.NONE));
+        }
+    }
+
+    @Test
+    void aMeanIsSentAsItsShorterSum() {
+        double[][] values = meansAndCounts(new Random(39), 10_000);
+        int alone = only(new double[][] {values[0]}, BlockCompression.PLANES)
+                .getValues(0)
+                .size();
+
+        assertThat(only(values, BlockCompression.PLANES).getValues(0).size()).isLessThan(alone * 2 / 3);
+    }
+
+    @Test
+    void anEarlierClientGetsThePackingsThatItKnows() {
+        double[][] values = meansAndCounts(new Random(40), 1000);
+        JobFrame frame = JobFrame.newBuilder()
+                .setBlock(only(values, BlockCompression.PLANES))
+                .build();
+        FetchRequest earlier = FetchRequest.newBuilder().setAcceptsPacked(true).build();
+
+        assertThat(ResultWire.readableWith(BlockCompression.readBy(earlier), frame)
+                        .getBlock())
+                .isEqualTo(only(values, BlockCompression.betweenNodes(8)))
+                .extracting(BlockProto::getPackingsList)
+                .isEqualTo(List.of(BlockProto.Packing.ZSTD, BlockProto.Packing.INTEGER_PLANES));
+    }
+
+    private static double[][] meansAndCounts(Random random, int groups) {
+        double[] counts = random.ints(groups, 0, 100).asDoubleStream().toArray();
+        double[] means = Arrays.stream(counts)
+                .map(count -> count == 0 ? Double.NaN : Math.max(0, (float) random.nextGaussian()) / count)
+                .toArray();
+        return new double[][] {means, counts};
+    }
+
+    private static BlockProto only(double[][] values, BlockCompression compression) {
+        List<BlockProto> messages = new ArrayList<>();
+        ResultWire.encode(new ResultBlock.Dense(0, values), compression, messages::add);
+        assertThat(messages).hasSize(1);
+        return messages.getFirst();
     }
 
     @Test
@@ -54,7 +111,9 @@ class PackedValuesTest {
     }
 
     private static BlockProto unpack(BlockProto block) {
-        return ResultWire.unpacked(JobFrame.newBuilder().setBlock(block).build())
+        return ResultWire.readableWith(
+                        BlockCompression.NONE,
+                        JobFrame.newBuilder().setBlock(block).build())
                 .getBlock();
     }
 }

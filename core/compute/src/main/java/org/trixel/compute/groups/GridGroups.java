@@ -55,9 +55,11 @@ public final class GridGroups {
                         lattice.columns(),
                         runs,
                         inChunk);
-            case SpaceGroups.Whole _ -> byLattice(rowsInRegion(latitudes), columnsInRegion(longitudes), 1, runs, inChunk);
+            case SpaceGroups.Whole _ ->
+                byLattice(rowsInRegion(latitudes), columnsInRegion(longitudes), 1, runs, inChunk);
             case SpaceGroups.Regions regions -> byRegion(regions, latitudes, longitudes, runs, inChunk);
-            case SpaceGroups.Trixels(int level) -> byTrixel(new HtmLocator(level), latitudes, longitudes, runs, inChunk);
+            case SpaceGroups.Trixels(int level) ->
+                byTrixel(new HtmLocator(level), latitudes, longitudes, runs, inChunk);
             case SpaceGroups.CurvilinearCells _, Regridding _ ->
                 throw new IllegalArgumentException("These groups do not follow from centres alone");
         }
@@ -125,7 +127,8 @@ public final class GridGroups {
                     long left = cells[row] & inChunk[row][first / Long.SIZE];
                     for (; left != 0; left &= left + Long.lowestOneBit(left), runCount[0]++) {
                         int start = Long.numberOfTrailingZeros(left);
-                        rows[row].add(first + start, first + start + Long.numberOfTrailingZeros(~(left >>> start)), group);
+                        rows[row].add(
+                                first + start, first + start + Long.numberOfTrailingZeros(~(left >>> start)), group);
                     }
                 }
                 MemoryAccount.current().raiseTo(MemoryUse.OVERLAPS, 64 * runCount[0]);

@@ -108,7 +108,9 @@ public final class GroupSink {
         for (int run = 0; run < size; run++) {
             for (int x = origin + starts[run]; x < origin + ends[run]; x++) {
                 moments.addExtremes(
-                        groupIndexes[run], needsLeast ? least[x] : Double.NaN, needsGreatest ? greatest[x] : Double.NaN);
+                        groupIndexes[run],
+                        needsLeast ? least[x] : Double.NaN,
+                        needsGreatest ? greatest[x] : Double.NaN);
             }
         }
     }

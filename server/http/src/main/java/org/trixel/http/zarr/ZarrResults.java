@@ -213,6 +213,7 @@ public final class ZarrResults {
                     .setJob(job.text())
                     .setOmitLayout(true)
                     .setAcceptsPacked(true)
+                    .setAcceptsFloatPlanes(true)
                     // Readers retry by themselves, so a job that has crashed nodes gets no trial here.
                     .setAgeMillis(CrashGuard.MAX_CRASH_AGE.toMillis())
                     .setTimeoutMillis(REPLICA_TIMEOUT.toMillis())

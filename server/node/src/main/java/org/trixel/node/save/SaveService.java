@@ -158,6 +158,7 @@ public record SaveService(
         return FetchRequest.newBuilder()
                 .setJob(request.getJob())
                 .setAcceptsPacked(true)
+                .setAcceptsFloatPlanes(true)
                 .setTimeoutMillis(request.getTimeoutMillis())
                 .setCatalogTimeoutMillis(request.getCatalogTimeoutMillis())
                 .setAgeMillis(request.getAgeMillis())

@@ -131,8 +131,15 @@ final class ChunkTask {
                 + Math.min(counted.tiles(), TileListing.TILES_A_WAVE) * BYTES_A_TILE;
         return node.memory().computePreemptibly(share, bytes, turn.isDemoted(), (account, preemption) -> {
             try {
-                MergePasses passes =
-                        new MergePasses(node.cpu(), order, scansOf(part), account, progress, sparseValuesDone, out);
+                MergePasses passes = new MergePasses(
+                        node.cpu(),
+                        order,
+                        node.catalog().format(),
+                        scansOf(part),
+                        account,
+                        progress,
+                        sparseValuesDone,
+                        out);
                 return new MergeAttempt(
                                 passes,
                                 progress,

@@ -21,6 +21,7 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobShare;
+import org.trixel.protocol.BlockCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.JobFrame;
@@ -68,6 +69,7 @@ final class MergePasses {
 
     private final CpuScheduler cpu;
     private final MergeOrder order;
+    private final BlockCompression compression;
     private final JobShare share;
     private final TileScans scans;
     private final MemoryAccount account;
@@ -81,10 +83,14 @@ final class MergePasses {
     private volatile double fraction;
     private volatile boolean hasSentABlock;
 
-    /** @param sparseValuesDone the values by trixel of the chunk's parts that are done */
+    /**
+     * @param format the catalog's
+     * @param sparseValuesDone the values by trixel of the chunk's parts that are done
+     */
     MergePasses(
             CpuScheduler cpu,
             MergeOrder order,
+            int format,
             TileScans scans,
             MemoryAccount account,
             MergeProgress progress,
@@ -98,6 +104,7 @@ final class MergePasses {
         this.sparseValuesDone = sparseValuesDone;
         this.out = out;
         share = order.share();
+        compression = order.packs() ? BlockCompression.betweenNodes(format) : BlockCompression.NONE;
     }
 
     MergeOutcome.Done run(TileListing tiles) {
@@ -157,7 +164,7 @@ final class MergePasses {
             for (Supplier<ResultBlock> block : blocks) {
                 ResultWire.encode(
                         block.get(),
-                        order.packs(),
+                        compression,
                         part -> frames.add(JobFrame.newBuilder().setBlock(part)));
             }
             return frames;

@@ -28,6 +28,7 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.PieceCutter;
+import org.trixel.protocol.BlockCompression;
 import org.trixel.protocol.ResultWire;
 
 /**
@@ -121,7 +122,7 @@ final class SampleJobs {
             });
         }
         steps.execute(() -> merge.finish(GROUPS_A_BLOCK)
-                .forEach(block -> ResultWire.encode(block.get(), /* packs= */ true, ResultWire::decode)));
+                .forEach(block -> ResultWire.encode(block.get(), BlockCompression.PLANES, ResultWire::decode)));
         return merge.cellsScanned();
     }
 

@@ -1,0 +1,28 @@
+package org.trixel.protocol;
+
+import org.trixel.protocol.v1.FetchRequest;
+
+/** Which of the packings of {@code result.proto} a block may have. Each allows all that the one before does. */
+public enum BlockCompression {
+    NONE,
+
+    /** Constants, whole numbers, and Zstandard over other values as they are. */
+    BASIC,
+
+    /** {@link FloatPlanes} for those other values. */
+    PLANES;
+
+    private static final int FIRST_FORMAT_OF_PLANES = 9;
+
+    /** What every node reads, once the catalog has this format. */
+    public static BlockCompression betweenNodes(int format) {
+        return format >= FIRST_FORMAT_OF_PLANES ? PLANES : BASIC;
+    }
+
+    public static BlockCompression readBy(FetchRequest request) {
+        if (!request.getAcceptsPacked()) {
+            return NONE;
+        }
+        return request.getAcceptsFloatPlanes() ? PLANES : BASIC;
+    }
+}
