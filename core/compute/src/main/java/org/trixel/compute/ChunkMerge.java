@@ -2,26 +2,29 @@ package org.trixel.compute;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToDoubleFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.EntryEvaluator;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.quantile.KeyRange;
 import org.trixel.compute.quantile.QuantileQuery;
 import org.trixel.compute.quantile.QuantileSelection;
 import org.trixel.compute.state.AggregateStates;
+import org.trixel.compute.state.Bitmaps;
 import org.trixel.compute.state.Carries;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.state.CellCounts;
+import org.trixel.compute.state.FinishedGroups;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.compute.task.Partial;
@@ -66,7 +69,14 @@ public final class ChunkMerge {
     private final GroupTable sparseGroups;
 
     private final Carries carries = new Carries();
-    private final BitSet finished = new BitSet();
+
+    /** The keys of the bands that have been handed out. */
+    private final BitSet closed = new BitSet();
+
+    /** Only for a dense chunk: a bit for each group whose states have had anything merged. */
+    private long[] merged = {};
+
+    private volatile @Nullable FinishedGroups finished;
     private boolean hasRoom;
     private int passesDone;
     private QuantileQuery quantileQuery = QuantileQuery.FIRST;
@@ -82,7 +92,7 @@ public final class ChunkMerge {
                 .toList();
         cellCounts = new CellCounts(job);
         long bytesPerGroup = bytesPerGroup(job, plan);
-        sparseGroups = new GroupTable(chunk, bytesPerGroup, this::grow);
+        sparseGroups = new GroupTable(chunk, /* isPaged= */ false, bytesPerGroup, this::grow);
         if (!chunk.isSparse()) {
             MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * GroupTable.maxGroups(chunk));
         }
@@ -93,7 +103,9 @@ public final class ChunkMerge {
      */
     public synchronized void makeRoom() {
         if (!hasRoom && !chunk.isSparse()) {
-            grow(GroupTable.maxGroups(chunk));
+            // The last stays empty.
+            grow(GroupTable.maxGroups(chunk) + 1);
+            merged = new long[Math.ceilDiv(GroupTable.maxGroups(chunk), Long.SIZE)];
         }
         hasRoom = true;
     }
@@ -144,6 +156,9 @@ public final class ChunkMerge {
         (quantileQuery.isFirst() && chunk.countsCells() ? cellCounts : new CellCounts(job)).merge(in);
         int[] groupIndexes = sparseGroups.readGroupIndexes(in.readLength(), in);
         checkOpen(groupIndexes);
+        for (int i = 0; !chunk.isSparse() && i < groupIndexes.length; i++) {
+            merged[groupIndexes[i] / Long.SIZE] |= 1L << groupIndexes[i];
+        }
         if (quantileQuery.isFirst()) {
             states.forEach(state -> state.merge(groupIndexes, in));
         }
@@ -156,7 +171,22 @@ public final class ChunkMerge {
         if (job.hasRunningValues()) {
             carries.merge(in);
         }
+        if (!in.isAtEnd() && !chunk.isSparse()) {
+            checkOpen(finishedGroups().read(in));
+        }
         in.require(in.isAtEnd());
+    }
+
+    private FinishedGroups finishedGroups() {
+        FinishedGroups groups = finished;
+        if (groups == null) {
+            double[][] empty = evaluator().evaluate(new int[] {groupCount()});
+            groups = new FinishedGroups(
+                    groupCount(),
+                    Arrays.stream(empty).mapToDouble(entry -> entry[0]).toArray());
+            finished = groups;
+        }
+        return groups;
     }
 
     /** The running values that the tiles added so far have left. The scans of the next tiles must be given them. */
@@ -170,8 +200,8 @@ public final class ChunkMerge {
     }
 
     private void checkOpen(int[] groupIndexes) {
-        for (int i = 0; !finished.isEmpty() && i < groupIndexes.length; i++) {
-            checkState(!finished.get(groupIndexes[i]), "A partial came for a group that was already finished");
+        for (int i = 0; !closed.isEmpty() && i < groupIndexes.length; i++) {
+            checkState(!closed.get(groupIndexes[i]), "A partial came for a group that was already finished");
         }
     }
 
@@ -205,7 +235,7 @@ public final class ChunkMerge {
             for (int category = band.firstCategory(); category < band.endCategory(); category++) {
                 int from = (int) chunk.keyOf(period, category, band.firstSpace());
                 int to = from + (int) band.spaceCount();
-                finished.set(from, to);
+                closed.set(from, to);
                 blocks.add(() -> denseBlock(from, to));
             }
         }
@@ -278,11 +308,26 @@ public final class ChunkMerge {
     }
 
     private ResultBlock denseBlock(int from, int to) {
-        int[] groupIndexes = new int[to - from];
-        for (int i = 0; i < groupIndexes.length; i++) {
-            groupIndexes[i] = from + i;
+        FinishedGroups others = finished;
+        if (others == null) {
+            int[] all = new int[to - from];
+            for (int i = 0; i < all.length; i++) {
+                all[i] = from + i;
+            }
+            return new ResultBlock.Dense(chunk.groupOf(from), evaluator().evaluate(all));
         }
-        return new ResultBlock.Dense(chunk.groupOf(from), entriesOf(groupIndexes));
+        int[] keys = Bitmaps.list(merged, from, to);
+        for (int key : keys) {
+            checkState(!others.has(key), "A group that a holder finished had cells in another tile");
+        }
+        double[][] values = others.copyOfRange(from, to);
+        double[][] own = evaluator().evaluate(keys);
+        for (int entry = 0; entry < values.length; entry++) {
+            for (int i = 0; i < keys.length; i++) {
+                values[entry][keys[i] - from] = own[entry][i];
+            }
+        }
+        return new ResultBlock.Dense(chunk.groupOf(from), values);
     }
 
     private ResultBlock sparseBlock(long[] keys) {
@@ -291,17 +336,11 @@ public final class ChunkMerge {
                 Arrays.stream(keys)
                         .map(key -> chunk.firstSpace() + key % chunk.spaceCount())
                         .toArray(),
-                entriesOf(Arrays.stream(keys).mapToInt(sparseGroups::find).toArray()));
+                evaluator().evaluate(Arrays.stream(keys).mapToInt(sparseGroups::find).toArray()));
     }
 
-    private double[][] entriesOf(int[] groupIndexes) {
-        List<IntToDoubleFunction> selected = selections.stream()
-                .<IntToDoubleFunction>map(selection -> selection::answer)
-                .toList();
-        List<IntToDoubleFunction> aggregates = job.aggregates().stream()
-                .map(aggregate -> states.finisher(aggregate, selected))
-                .toList();
-        return EntryEvaluator.evaluate(job.entries(), aggregates, groupIndexes);
+    private EntryEvaluator evaluator() {
+        return states.evaluator(job, Lists.transform(selections, selection -> selection::answer));
     }
 
     private int groupCount() {

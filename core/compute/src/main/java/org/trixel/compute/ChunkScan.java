@@ -37,6 +37,8 @@ public final class ChunkScan {
     /** A step of a formula needs an array of values, and a condition of its own a few more. */
     private static final long BYTES_PER_STEP = 2L * Double.BYTES * ExpressionProgram.LENGTH;
 
+    private static final int FIRST_FORMAT_OF_FINISHED_GROUPS = 9;
+
     private final Job job;
     private final ScanState state;
 
@@ -79,6 +81,14 @@ public final class ChunkScan {
                 : new PlainScanner(job, state);
     }
 
+    /** Has it finish the groups that lie in one tile, if the catalog has a format whose mergers all read those. */
+    public ChunkScan finishingWholeGroupsAt(int format) {
+        if (format >= FIRST_FORMAT_OF_FINISHED_GROUPS) {
+            state.finishWholeGroups();
+        }
+        return this;
+    }
+
     /** Takes the running values that earlier tiles have left, from {@link ChunkMerge#carries}. */
     public void resumeFrom(List<Carry> carries) {
         state.carries().receive(carries);
@@ -90,6 +100,7 @@ public final class ChunkScan {
      */
     public void add(TileInput tile) {
         TileMemory.charge(job, tile);
+        state.enter(tile);
         scanner.get().scan(tile);
     }
 

@@ -243,6 +243,17 @@ public final class ExactSums {
         return (isWide(index) ? value(index).round() : parts[2 * index] + parts[2 * index + 1]) + 0.0;
     }
 
+    /** As {@link #round} for some indexes from a place on, but NaN for a sum that is too large. */
+    public void roundEach(int[] indexes, int from, int count, double[] sums) {
+        double[] parts = this.parts;
+        boolean hasWide = wide.length > 0;
+        for (int i = 0; i < count; i++) {
+            int index = indexes[from + i];
+            double sum = hasWide ? round(index) : parts[2 * index] + parts[2 * index + 1];
+            sums[i] = sum + (sum - sum);
+        }
+    }
+
     /** With {@link #low}, all of a sum that is not wide. */
     double high(int index) {
         return parts[2 * index];

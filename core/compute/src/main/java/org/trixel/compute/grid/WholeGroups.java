@@ -150,9 +150,6 @@ final class WholeGroups {
     }
 
     void leaveTile() {
-        for (int groupIndex = 0; groupIndex < state.groupCount(); groupIndex++) {
-            settle(groupIndex, false);
-        }
-        state.firstPassQuantiles().forEach(QuantileCandidates::stopListing);
+        state.firstPassQuantiles().forEach(quantile -> quantile.stopListing(state.groupCount(), _ -> false));
     }
 }

@@ -1,10 +1,13 @@
 package org.trixel.compute.quantile;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.state.Bitmaps;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.model.work.MemoryAccount;
@@ -68,12 +71,18 @@ public final class QuantileCandidates implements ValueState {
         lists.grow(keyRanges == null ? capacity : 0);
     }
 
-    /** For one tile of the first pass. Every group must then be {@linkplain #settle settled}, before {@link #stopListing}. */
+    /** For one tile of the first pass. It ends with {@link #stopListing}. */
     public void startListing() {
         isListing = true;
     }
 
-    public void stopListing() {
+    /** {@linkplain #settle Settles} the groups that are left, whose indexes are below {@code used}. */
+    public void stopListing(int used, IntPredicate isWhole) {
+        for (int group = 0; group < used; group++) {
+            if (lists.length(group) > 0) {
+                settle(group, isWhole.test(group));
+            }
+        }
         isListing = false;
         lists.release();
     }
@@ -81,6 +90,7 @@ public final class QuantileCandidates implements ValueState {
     /** @param isWhole whether the group has no values but those that have been added */
     public void settle(int group, boolean isWhole) {
         int length = lists.length(group);
+        checkState(length == 0 || !answered[group], "A group got values after it was settled");
         boolean selects = isWhole && histograms.hasOneKey(group);
         if (selects && length > 0) {
             long copies = histograms.count(group);
@@ -173,10 +183,17 @@ public final class QuantileCandidates implements ValueState {
     }
 
     @Override
-    public void markFilled(boolean[] flags) {
-        for (int groupIndex = 0; groupIndex < flags.length; groupIndex++) {
-            flags[groupIndex] |= histograms.count(groupIndex) > 0;
-        }
+    public void markFilled(long[] bits, int used) {
+        Bitmaps.addEach(bits, used, groupIndex -> histograms.count(groupIndex) > 0);
+    }
+
+    /** Whether the {@link #answer} is known, if the group is whole. */
+    public boolean hasAnswer(int group) {
+        return histograms.hasOneKey(group);
+    }
+
+    public double answer(int group) {
+        return histograms.count(group) == 0 ? Double.NaN : KeyRange.valueOf(histograms.onlyKey(group));
     }
 
     @Override

@@ -93,7 +93,7 @@ public final class LaneScans {
     /** Makes {@link #ofOneTile} the total, so that its many groups need not be copied. */
     void stopKeepingTilesApart() {
         ChunkScan larger = requireNonNull(ofOneTile);
-        larger.state().add(total.drain().bytes(), ScanState.KeyTranslation.shiftedBy(0));
+        larger.state().add(total.state().drainStates(), ScanState.KeyTranslation.shiftedBy(0));
         total = larger;
         ofOneTile = null;
         keepsTilesApart = false;

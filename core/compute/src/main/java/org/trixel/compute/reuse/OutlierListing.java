@@ -56,7 +56,7 @@ final class OutlierListing implements ValueState {
     public void grow(int capacity) {}
 
     @Override
-    public void markFilled(boolean[] flags) {}
+    public void markFilled(long[] bits, int used) {}
 
     @Override
     public int write(int[] groups, WireWriter out) {

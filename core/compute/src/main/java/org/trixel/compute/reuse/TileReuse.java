@@ -191,12 +191,13 @@ final class TileReuse implements TileWork {
         }
         scan.add(input);
         long cells = scan.state().cellCounts().cellsScanned();
-        boolean reduces = cells >= policy.minCellsPerGroup * scan.groupCount();
-        if (scan.bytesHeld() > MAX_STATE_BYTES || (!reduces && scan.groupCount() >= TELLING_GROUPS)) {
+        int groups = scan.state().filledGroupCount();
+        boolean reduces = cells >= policy.minCellsPerGroup * groups;
+        if (scan.bytesHeld() > MAX_STATE_BYTES || (!reduces && groups >= TELLING_GROUPS)) {
             scans.stopKeepingTilesApart();
             return;
         }
-        byte[] partial = scan.drain().bytes();
+        byte[] partial = scan.state().drainStates();
         scans.total().state().add(partial, ScanState.KeyTranslation.shiftedBy(0));
         if (reduces && cells >= policy.minCells) {
             WireWriter summary = new WireWriter();

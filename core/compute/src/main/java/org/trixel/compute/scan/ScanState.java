@@ -1,17 +1,22 @@
 package org.trixel.compute.scan;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.trixel.compute.eval.EntryEvaluator;
 import org.trixel.compute.quantile.QuantileCandidates;
 import org.trixel.compute.quantile.QuantileQuery;
 import org.trixel.compute.state.AggregateStates;
+import org.trixel.compute.state.Bitmaps;
 import org.trixel.compute.state.CarryExchange;
 import org.trixel.compute.state.CellCounts;
+import org.trixel.compute.state.FinishedGroups;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.MergedState;
@@ -20,6 +25,7 @@ import org.trixel.compute.state.PairState;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.task.Partial;
+import org.trixel.compute.task.TileInput;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.Job;
@@ -34,7 +40,8 @@ import org.trixel.model.work.MemoryUse;
  *
  * <p>A partial holds the pass; the {@link CellCounts}; the number of groups that are not empty; a column of their keys;
  * and then each state for all of them. Those are the {@link AggregateStates}, in the first pass only, and then the
- * quantiles' {@link QuantileCandidates}. Last come the {@link Carry carries}, if the job has running values.
+ * quantiles' {@link QuantileCandidates}. Then come the {@link Carry carries}, if the job has running values. Last, if
+ * it has any, come the {@link FinishedGroups}, which are left out of all before.
  */
 public final class ScanState {
     /** A state, and the expression whose values it takes. */
@@ -56,6 +63,8 @@ public final class ScanState {
         }
     }
 
+    private static final int MIN_GROUPS_TO_FINISH = 512;
+
     private final Job job;
     private final Chunk chunk;
     private final QuantileQuery quantileQuery;
@@ -71,6 +80,10 @@ public final class ScanState {
 
     private final CellCounts cellCounts;
     private final GroupTable groups;
+    private final Optional<WholeGroups> wholeGroups;
+    private final Supplier<EntryEvaluator> evaluator;
+    private final boolean isMergerAtSite;
+    private boolean finishesGroups;
     private final CarryExchange carries = new CarryExchange();
     private final WireWriter out = new WireWriter();
     private Runnable flush = () -> {};
@@ -81,14 +94,15 @@ public final class ScanState {
         int quantiles = plan.ranks().size();
         this.job = job;
         this.chunk = chunk;
+        isMergerAtSite = mayShareValues;
         if (queryBytes.length > 0) {
             MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * queryBytes.length);
         }
         this.quantileQuery = QuantileQuery.parse(queryBytes, quantiles);
         this.cellCounts = new CellCounts(job);
+        AggregateStates aggregates = new AggregateStates(plan);
         if (quantileQuery.isFirst()) {
-            new AggregateStates(plan)
-                    .forEach(
+            aggregates.forEach(
                             (argument, moments) -> targets.add(new Target(argument, moments)),
                             (pair, state) -> pairTargets.add(new PairTarget(pair, state)));
         }
@@ -108,7 +122,14 @@ public final class ScanState {
             targets.add(new Target(plan.ranks().get(quantile).argument(), candidates));
         }
         groups = new GroupTable(
-                chunk, plan.bytesPerGroup(), capacity -> states().forEach(state -> state.grow(capacity)));
+                chunk,
+                quantileQuery.isFirst() && !chunk.isSparse(),
+                plan.bytesPerGroup(),
+                capacity -> states().forEach(state -> state.grow(capacity)));
+        boolean mayGain = quantiles > 0 || chunk.spaceCount() >= MIN_GROUPS_TO_FINISH;
+        wholeGroups = quantileQuery.isFirst() && mayGain ? WholeGroups.of(job, chunk) : Optional.empty();
+        evaluator = Suppliers.memoize(() ->
+                aggregates.evaluator(job, Lists.transform(firstPassQuantiles, quantile -> quantile::answer)));
         clearGroups();
         for (int i = 0; !chunk.isSparse() && i < quantileQuery.keys().length; i++) {
             openInSpace.set((int) (quantileQuery.keys()[i] % chunk.spaceCount()));
@@ -130,6 +151,7 @@ public final class ScanState {
             return;
         }
         groups.clear();
+        wholeGroups.ifPresent(WholeGroups::clear);
         // So that a group index is also an index into the query's key ranges.
         for (long key : quantileQuery.keys()) {
             groups.add(key);
@@ -138,6 +160,26 @@ public final class ScanState {
 
     public Chunk chunk() {
         return chunk;
+    }
+
+    /**
+     * From now on, a {@link #drain} gives the final values of whole groups in place of their states, unless those would be
+     * larger, or are for another site, to which their bytes were estimated as states. Each such partial must hold all of its tiles' cells.
+     */
+    public void finishWholeGroups() {
+        finishesGroups = isMergerAtSite && (long) Double.BYTES * job.entries().size() <= new StatePlan(job.aggregates()).bytesPerGroup();
+    }
+
+    /** Before a scanner is given the tile. */
+    public void enter(TileInput tile) {
+        if (finishesGroups || !firstPassQuantiles.isEmpty()) {
+            wholeGroups.ifPresent(whole -> whole.add(tile));
+        }
+    }
+
+    /** Empty unless the driver is rectilinear, its groups form a map, and this is the first pass. */
+    public Optional<WholeGroups> wholeGroups() {
+        return wholeGroups;
     }
 
     public List<Target> targets() {
@@ -205,13 +247,25 @@ public final class ScanState {
         this.flush = flush;
     }
 
+    /** For the merger. */
     public Partial drain() {
+        return drain(finishesGroups);
+    }
+
+    /** A partial that finishes no group, so that it may be added to another scan. */
+    public byte[] drainStates() {
+        return drain(false).bytes();
+    }
+
+    private Partial drain(boolean finishes) {
         flush.run();
         drains++;
         out.clear();
         out.writeUnsigned(quantileQuery.pass());
         cellCounts.drain(out);
-        int[] groupIndexes = filledGroupIndexes();
+        long[] filled = filledGroups();
+        long[] finished = finishes ? takeFinished(filled) : new long[0];
+        int[] groupIndexes = Bitmaps.list(filled, 0, groups.size());
         out.writeUnsigned(groupIndexes.length);
         groups.writeKeys(groupIndexes, out);
         int rawBytes = 0;
@@ -221,6 +275,10 @@ public final class ScanState {
             MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         }
         rawBytes += job.hasRunningValues() ? carries.drain(out) : 0;
+        if (Bitmaps.count(finished) > 0) {
+            FinishedGroups.write(
+                    groups, finished, evaluator.get().evaluate(Bitmaps.list(finished, 0, groups.size())), out);
+        }
         MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         clearGroups();
         return new Partial(out.toBytes(), rawBytes);
@@ -282,18 +340,35 @@ public final class ScanState {
         in.require(in.isAtEnd());
     }
 
-    private int[] filledGroupIndexes() {
-        boolean[] filled = new boolean[groups.size()];
-        states().forEach(state -> state.markFilled(filled));
-        int[] groupIndexes = new int[filled.length];
-        int count = 0;
-        for (int groupIndex = 0; groupIndex < filled.length; groupIndex++) {
-            groupIndexes[count] = groupIndex;
-            count += filled[groupIndex] ? 1 : 0;
-        }
-        return Arrays.copyOf(groupIndexes, count);
+    private long[] filledGroups() {
+        long[] filled = new long[Math.ceilDiv(groups.size(), Long.SIZE)];
+        states().forEach(state -> state.markFilled(filled, groups.size()));
+        return filled;
     }
 
+    /** Moves the group indexes that can be finished here to a bitmap of their own. */
+    private long[] takeFinished(long[] filled) {
+        long[] whole = wholeGroups.map(found -> found.keys().toLongArray()).orElse(new long[0]);
+        long[] finished = new long[filled.length];
+        for (int first = 0; whole.length > 0 && first < groups.size(); first += GroupTable.PAGE) {
+            long page = Bitmaps.pageAt(filled, first) & Bitmaps.pageAt(whole, (int) groups.key(first));
+            for (QuantileCandidates quantile : firstPassQuantiles) {
+                for (long left = page; left != 0; left &= left - 1) {
+                    page ^= quantile.hasAnswer(first + Long.numberOfTrailingZeros(left)) ? 0 : Long.lowestOneBit(left);
+                }
+            }
+            finished[first / Long.SIZE] |= page << first;
+            filled[first / Long.SIZE] ^= page << first;
+        }
+        return finished;
+    }
+
+    /** How many have a value. */
+    public int filledGroupCount() {
+        return Bitmaps.count(filledGroups());
+    }
+
+    /** How many group indexes it has handed out. Empty groups of a page have them too. */
     public int groupCount() {
         return groups.size();
     }

@@ -8,12 +8,15 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
+import org.trixel.compute.eval.EntryEvaluator;
+import org.trixel.compute.eval.EntryEvaluator.Finisher;
+import org.trixel.job.Job;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.Expression;
 
 /**
  * One set of the states that a {@link StatePlan} calls for, apart from those of quantiles. A scan fills one, and a
- * merger adds up another, from which it reads each aggregate's value.
+ * merger adds up another. Either may read each aggregate's value from its own.
  */
 public final class AggregateStates {
     private final StatePlan plan;
@@ -40,35 +43,48 @@ public final class AggregateStates {
         forEach((_, state) -> action.accept(state), (_, state) -> action.accept(state));
     }
 
-    /**
-     * Gives an aggregate's value for each group index, or NaN if it is missing.
-     *
-     * @param ranked likewise, the value of each of the plan's {@link StatePlan#ranks}
-     */
-    public IntToDoubleFunction finisher(Aggregate aggregate, List<IntToDoubleFunction> ranked) {
+    /** @param ranked for each of the plan's {@link StatePlan#ranks}, its value by group index, or NaN if it is missing */
+    public EntryEvaluator evaluator(Job job, List<IntToDoubleFunction> ranked) {
+        return new EntryEvaluator(
+                job.entries(),
+                job.aggregates().stream()
+                        .map(aggregate -> finisher(aggregate, ranked))
+                        .toList());
+    }
+
+    private Finisher finisher(Aggregate aggregate, List<IntToDoubleFunction> ranked) {
         Expression x = aggregate.argument();
         return switch (aggregate) {
-            case Aggregate.Count _ -> momentsOf(x)::count;
-            case Aggregate.Min _ -> momentsOf(x)::min;
-            case Aggregate.Max _ -> momentsOf(x)::max;
-            case Aggregate.Sum _ -> momentsOf(x)::sum;
-            case Aggregate.Mean _ -> momentsOf(x)::mean;
-            case Aggregate.Variance _ -> momentsOf(x)::variance;
-            case Aggregate.StandardDeviation _ -> momentsOf(x)::standardDeviation;
-            case Aggregate.WeightedMean mean -> {
-                Moments products = momentsOf(StatePlan.productOf(mean));
-                Moments weights = momentsOf(StatePlan.weightOf(mean));
-                yield groupIndex -> Moments.finite(products.sum(groupIndex) / weights.sum(groupIndex));
-            }
-            case Aggregate.Covariance pairs -> momentsOf(pairs)::covariance;
-            case Aggregate.Slope pairs -> momentsOf(pairs)::slope;
-            case Aggregate.Correlation pairs -> momentsOf(pairs)::correlation;
-            case Aggregate.AtMax pairs -> requireNonNull(maxima.get(StatePlan.pairOf(pairs)))::value;
-            case Aggregate.AtMin pairs -> requireNonNull(maxima.get(StatePlan.pairOf(pairs)))::value;
-            case Aggregate.Quantile _ -> ranked.get(plan.firstRankOf(aggregate));
+            case Aggregate.Count _ -> momentsOf(x)::counts;
+            case Aggregate.Sum _ -> momentsOf(x)::sums;
+            case Aggregate.Mean _ -> momentsOf(x)::means;
+            case Aggregate.WeightedMean mean ->
+                ratio(momentsOf(StatePlan.productOf(mean)), momentsOf(StatePlan.weightOf(mean)));
+            case Aggregate.Min _ -> Finisher.of(momentsOf(x)::min);
+            case Aggregate.Max _ -> Finisher.of(momentsOf(x)::max);
+            case Aggregate.Variance _ -> Finisher.of(momentsOf(x)::variance);
+            case Aggregate.StandardDeviation _ -> Finisher.of(momentsOf(x)::standardDeviation);
+            case Aggregate.Covariance pairs -> Finisher.of(momentsOf(pairs)::covariance);
+            case Aggregate.Slope pairs -> Finisher.of(momentsOf(pairs)::slope);
+            case Aggregate.Correlation pairs -> Finisher.of(momentsOf(pairs)::correlation);
+            case Aggregate.AtMax pairs -> Finisher.of(requireNonNull(maxima.get(StatePlan.pairOf(pairs)))::value);
+            case Aggregate.AtMin pairs -> Finisher.of(requireNonNull(maxima.get(StatePlan.pairOf(pairs)))::value);
+            case Aggregate.Quantile _ -> Finisher.of(ranked.get(plan.firstRankOf(aggregate)));
             case Aggregate.InterpolatedQuantile quantile -> {
                 int first = plan.firstRankOf(aggregate);
-                yield interpolation(quantile, ranked.get(first), ranked.get(first + 1));
+                yield Finisher.of(interpolation(quantile, ranked.get(first), ranked.get(first + 1)));
+            }
+        };
+    }
+
+    private static Finisher ratio(Moments products, Moments weights) {
+        return (groupIndexes, from, count, values) -> {
+            double[] divisors = new double[count];
+            products.sums(groupIndexes, from, count, values);
+            weights.sums(groupIndexes, from, count, divisors);
+            for (int i = 0; i < count; i++) {
+                double ratio = values[i] / divisors[i];
+                values[i] = ratio + (ratio - ratio);
             }
         };
     }

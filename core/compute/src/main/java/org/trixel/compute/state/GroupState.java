@@ -14,8 +14,8 @@ public sealed interface GroupState permits ValueState, PairState {
     /** Makes room for the group indexes below {@code capacity}. */
     void grow(int capacity);
 
-    /** Sets the flag of each group that has a value. */
-    void markFilled(boolean[] flags);
+    /** Sets the bit of each group that has a value. Their indexes are below {@code used}. */
+    void markFilled(long[] bits, int used);
 
     /** Returns how many of the bytes that it wrote are cell values not yet reduced. */
     int write(int[] groupIndexes, WireWriter out);

@@ -1,5 +1,6 @@
 package org.trixel.compute.state;
 
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.trixel.compute.task.TooManyGroups;
 import org.trixel.compute.wire.WireReader;
@@ -9,36 +10,52 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * The hash table of a grouped aggregation: maps the key of each group that has been met to a dense <i>group index</i>
- * into the {@link GroupState}s, and grows those as needed. A group's <i>key</i> is its place in the chunk, in row-major
- * order by period, category and space group.
+ * Maps the key of each group that has been met to a small <i>group index</i> into the {@link GroupState}s, and grows
+ * those as needed. A group's <i>key</i> is its place in the chunk, in row-major order by period, category and space
+ * group.
+ *
+ * <p>It is either a page table or a hash table. A <i>page</i> is {@link #PAGE} consecutive keys, which get consecutive
+ * indexes as soon as one of them is met. The hash table numbers scattered keys one by one, as they are added.
  */
 public final class GroupTable {
+    public static final int PAGE = 16;
+
     /** For the index of the keys, and the columns in which they are written. */
     private static final int KEY_BYTES = 48;
 
     private final Chunk chunk;
     private final long bytesPerGroup;
     private final IntConsumer grow;
-    private final KeyNumbers keys;
+    private final boolean isPaged;
+    private final LongIndex hashed = new LongIndex();
+
+    /** For each page of keys, the end of its indexes, or 0 if it has none. */
+    private final int[] pageEnds;
+
+    /** For each page of indexes, its page of keys. */
+    private int[] pages = {};
+
+    private int size;
     private int capacity;
 
     /**
      * Calls {@code grow} with a larger capacity before it hands out an index beyond the last one.
      *
+     * @param isPaged only for a dense chunk
      * @param stateBytes what the states take for each group, which is charged first
      */
-    public GroupTable(Chunk chunk, long stateBytes, IntConsumer grow) {
+    public GroupTable(Chunk chunk, boolean isPaged, long stateBytes, IntConsumer grow) {
         if (chunk.groupCount() == Long.MAX_VALUE) {
             throw new TooManyGroups(maxGroups(chunk));
         }
         this.chunk = chunk;
+        this.isPaged = isPaged;
         this.grow = grow;
         bytesPerGroup = stateBytes + KEY_BYTES;
-        keys = chunk.isSparse() ? new LongIndex() : new PagedIndex(maxGroups(chunk));
+        pageEnds = new int[isPaged ? Math.ceilDiv(maxGroups(chunk), PAGE) : 0];
     }
 
-    /** How many groups of a chunk may have an index. */
+    /** How many groups of a chunk may have a value. */
     public static int maxGroups(Chunk chunk) {
         long all = chunk.groupCount();
         return Math.toIntExact(chunk.isSparse() ? Math.min(all, chunk.grouping().groupsPerChunk()) : all);
@@ -48,47 +65,67 @@ public final class GroupTable {
      * Returns the group's index, which is new if the group is. Throws {@link TooManyGroups} if that is one too many.
      */
     public int add(long key) {
-        int groupIndex = keys.add(key);
-        if (groupIndex >= capacity) {
-            makeRoom();
+        if (!isPaged) {
+            int groupIndex = hashed.add(key);
+            resize(hashed.size(), maxGroups(chunk));
+            return groupIndex;
         }
-        return groupIndex;
+        int end = pageEnds[(int) key / PAGE];
+        return (end == 0 ? addPage((int) key / PAGE) : end) + ((int) key | -PAGE);
+    }
+
+    private int addPage(int page) {
+        resize(size + PAGE, PAGE * pageEnds.length);
+        pages[size / PAGE - 1] = page;
+        pageEnds[page] = size;
+        return size;
     }
 
     /** As {@link #add} for each key from an index on, plus an offset. A negative key gets {@link GroupState#NO_GROUP}. */
     public void addAll(long[] more, int from, long offset, int[] groupIndexes) {
-        keys.addAll(more, from, offset, groupIndexes);
-        if (keys.size() > capacity) {
-            makeRoom();
+        for (int i = from; i < more.length; i++) {
+            groupIndexes[i] = more[i] < 0 ? GroupState.NO_GROUP : add(more[i] + offset);
         }
     }
 
-    private void makeRoom() {
-        int max = maxGroups(chunk);
-        if (keys.size() > max) {
+    private void resize(int next, int max) {
+        if (next > max) {
             throw new TooManyGroups(max);
         }
-        capacity = Math.min(Math.max(Math.max(64, keys.size()), 2 * capacity), max);
-        MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * capacity);
-        grow.accept(capacity);
+        size = next;
+        if (size > capacity) {
+            capacity = Math.min(Math.max(4 * PAGE, 2 * capacity), max);
+            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * capacity);
+            pages = Arrays.copyOf(pages, isPaged ? capacity / PAGE : 0);
+            grow.accept(capacity);
+        }
     }
 
     /** The group's index, or {@link GroupState#NO_GROUP}. */
     public int find(long key) {
-        return keys.find(key);
+        if (!isPaged) {
+            return hashed.find(key);
+        }
+        int end = pageEnds[(int) key / PAGE];
+        return end == 0 ? GroupState.NO_GROUP : end + ((int) key | -PAGE);
     }
 
     /** Indexes will be handed out anew, within the capacity that the states already have. */
     public void clear() {
-        keys.clear();
+        for (int page = 0; isPaged && page < size / PAGE; page++) {
+            pageEnds[pages[page]] = 0;
+        }
+        hashed.clear();
+        size = 0;
     }
 
+    /** How many indexes it has handed out. */
     public int size() {
-        return keys.size();
+        return size;
     }
 
     public long key(int groupIndex) {
-        return keys.key(groupIndex);
+        return isPaged ? (long) pages[groupIndex / PAGE] * PAGE + groupIndex % PAGE : hashed.key(groupIndex);
     }
 
     /** Writes the groups' keys as their distances from the least key, which take fewer bytes. */
@@ -96,7 +133,7 @@ public final class GroupTable {
         long[] column = out.column(groupIndexes.length);
         long least = Long.MAX_VALUE;
         for (int i = 0; i < groupIndexes.length; i++) {
-            column[i] = keys.key(groupIndexes[i]);
+            column[i] = key(groupIndexes[i]);
             least = Math.min(least, column[i]);
         }
         for (int i = 0; i < groupIndexes.length; i++) {
@@ -124,6 +161,6 @@ public final class GroupTable {
     }
 
     public long bytesHeld() {
-        return keys.bytesHeld();
+        return hashed.bytesHeld() + (long) Integer.BYTES * (pageEnds.length + pages.length);
     }
 }

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * An open-addressing hash table that numbers distinct longs from 0, in the order in which they are added, without
  * boxing them. Not thread-safe.
  */
-public final class LongIndex implements KeyNumbers {
+public final class LongIndex {
     public static final int ABSENT = -1;
 
     private long[] keys = new long[8];
@@ -15,22 +15,20 @@ public final class LongIndex implements KeyNumbers {
 
     private int size;
 
-    @Override
     public int size() {
         return size;
     }
 
-    @Override
     public long key(int number) {
         return keys[number];
     }
 
-    @Override
+    /** The key's number, or {@link #ABSENT}. */
     public int find(long key) {
         return table[placeOf(key)] - 1;
     }
 
-    @Override
+    /** The key's number, which is new if the key is. */
     public int add(long key) {
         int place = placeOf(key);
         if (table[place] != 0) {
@@ -44,7 +42,6 @@ public final class LongIndex implements KeyNumbers {
         return size - 1;
     }
 
-    @Override
     public void clear() {
         Arrays.fill(table, 0);
         size = 0;
@@ -67,7 +64,6 @@ public final class LongIndex implements KeyNumbers {
         }
     }
 
-    @Override
     public long bytesHeld() {
         return 64 + (long) Long.BYTES * keys.length + (long) Integer.BYTES * table.length;
     }

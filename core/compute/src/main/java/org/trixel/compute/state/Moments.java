@@ -213,10 +213,8 @@ public final class Moments implements ValueState, MergedState {
     }
 
     @Override
-    public void markFilled(boolean[] flags) {
-        for (int groupIndex = 0; groupIndex < flags.length; groupIndex++) {
-            flags[groupIndex] |= !isEmpty(groupIndex);
-        }
+    public void markFilled(long[] bits, int used) {
+        Bitmaps.addCounted(bits, counts, used);
     }
 
     @Override
@@ -303,12 +301,26 @@ public final class Moments implements ValueState, MergedState {
         return (double) counts[groupIndex];
     }
 
-    double sum(int groupIndex) {
-        return isEmpty(groupIndex) ? Double.NaN : finite(sums.round(groupIndex));
+    // These three are finishers. They have no branch, since empty groups come in no order; 0 / 0 makes those missing.
+
+    void counts(int[] groupIndexes, int from, int count, double[] values) {
+        for (int i = 0; i < count; i++) {
+            values[i] = count(groupIndexes[from + i]);
+        }
     }
 
-    double mean(int groupIndex) {
-        return sum(groupIndex) / count(groupIndex);
+    void sums(int[] groupIndexes, int from, int count, double[] values) {
+        sums.roundEach(groupIndexes, from, count, values);
+        for (int i = 0; i < count; i++) {
+            values[i] += 0 / count(groupIndexes[from + i]);
+        }
+    }
+
+    void means(int[] groupIndexes, int from, int count, double[] values) {
+        sums.roundEach(groupIndexes, from, count, values);
+        for (int i = 0; i < count; i++) {
+            values[i] = values[i] / count(groupIndexes[from + i]) + 0.0;
+        }
     }
 
     double variance(int groupIndex) {

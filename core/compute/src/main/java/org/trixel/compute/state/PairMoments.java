@@ -96,10 +96,8 @@ final class PairMoments implements PairState {
     }
 
     @Override
-    public void markFilled(boolean[] flags) {
-        for (int groupIndex = 0; groupIndex < flags.length; groupIndex++) {
-            flags[groupIndex] |= counts[groupIndex] > 0;
-        }
+    public void markFilled(long[] bits, int used) {
+        Bitmaps.addCounted(bits, counts, used);
     }
 
     @Override

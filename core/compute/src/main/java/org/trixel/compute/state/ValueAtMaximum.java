@@ -39,10 +39,8 @@ final class ValueAtMaximum implements PairState {
     }
 
     @Override
-    public void markFilled(boolean[] flags) {
-        for (int groupIndex = 0; groupIndex < flags.length; groupIndex++) {
-            flags[groupIndex] |= keys[groupIndex] != NO_KEY;
-        }
+    public void markFilled(long[] bits, int used) {
+        Bitmaps.addEach(bits, used, groupIndex -> keys[groupIndex] != NO_KEY);
     }
 
     @Override

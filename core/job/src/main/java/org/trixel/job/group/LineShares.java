@@ -59,6 +59,10 @@ final class LineShares {
         return targets[entry];
     }
 
+    int[] targetsOf(int line) {
+        return Arrays.copyOfRange(targets, starts[line], starts[line + 1]);
+    }
+
     double share(int entry) {
         return shares[entry];
     }

@@ -46,6 +46,16 @@ public final class RegriddedCells implements RowsAndColumns, Regridding {
         }
     }
 
+    /** The rows of groups that a row of the driver shares in, ascending. */
+    public int[] targetRowsOf(int row) {
+        return rowShares.targetsOf(row);
+    }
+
+    /** Likewise. */
+    public int[] targetColumnsOf(int column) {
+        return columnShares.targetsOf(column);
+    }
+
     public GridCells target() {
         return target;
     }
