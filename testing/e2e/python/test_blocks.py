@@ -13,7 +13,9 @@ from trixel.v1.result_pb2 import BlockProto
 
 def float_planes(numbers, width, divisor):
     stored = (numbers != 0) & ~np.isnan(numbers)
-    bitmaps = [np.packbits(np.pad(bits, (0, -len(bits) % 64)), bitorder="little") for bits in (stored, np.isnan(numbers))]
+    bitmaps = [
+        np.packbits(np.pad(bits, (0, -len(bits) % 64)), bitorder="little") for bits in (stored, np.isnan(numbers))
+    ]
     planes = numbers[stored].view("u1").reshape(-1, 8).T[8 - width :]
     parts = [np.array([stored.sum(), width, divisor], "<i4"), *bitmaps, *planes]
     return b"".join(zstandard.compress(part.tobytes()) for part in parts)

@@ -336,7 +336,9 @@ public final class ChunkMerge {
                 Arrays.stream(keys)
                         .map(key -> chunk.firstSpace() + key % chunk.spaceCount())
                         .toArray(),
-                evaluator().evaluate(Arrays.stream(keys).mapToInt(sparseGroups::find).toArray()));
+                evaluator()
+                        .evaluate(
+                                Arrays.stream(keys).mapToInt(sparseGroups::find).toArray()));
     }
 
     private EntryEvaluator evaluator() {

@@ -110,7 +110,8 @@ final class ShuffledRun {
 
     private List<Partial> scan(Chunk chunk, List<TileInput> tiles, byte[] query, List<Carry> carries) {
         int format = random.nextInt(4) == 0 ? 8 : 9;
-        LaneScans near = new LaneScans(() -> scans.start(job, chunk, query, true).finishingWholeGroupsAt(format));
+        LaneScans near =
+                new LaneScans(() -> scans.start(job, chunk, query, true).finishingWholeGroupsAt(format));
         LaneScans far = new LaneScans(() -> scans.start(job, chunk, query, false));
         near.total().resumeFrom(carries);
         Function<Tile, TileWork> works = reuse.of(job, chunk);

@@ -147,23 +147,23 @@ public final class ExactSums {
         }
     }
 
-    /** Adds {@code (highs * 2^32 + lows) * 2^exponent}. Neither number may be beyond 2^53. */
-    public void addFixed(int index, long highs, long lows, int exponent) {
-        if (exponent < Double.MIN_EXPONENT || exponent > Double.MAX_EXPONENT - 96) {
-            changeWide(index, sum -> {
-                sum.add(highs, exponent + Integer.SIZE);
-                sum.add(lows, exponent);
-            });
+    /** Adds {@code units[i] * 2^exponent} to the sum at each index. */
+    public void addFixed(int[] indexes, long[] units, int count, int exponent) {
+        if (exponent < Double.MIN_EXPONENT || exponent > Double.MAX_EXPONENT - Long.SIZE) {
+            for (int i = 0; i < count; i++) {
+                long mantissa = units[i];
+                changeWide(indexes[i], sum -> sum.add(mantissa, exponent));
+            }
             return;
         }
         double quantum = Double.longBitsToDouble((long) (exponent + Double.MAX_EXPONENT) << 52);
-        double high = highs * 0x1p32;
-        double low = (double) lows;
-        double sum = high + low;
-        double error = errorOfSum(high, low, sum);
-        addShort(index, sum * quantum);
-        if (error != 0) {
-            add(index, error * quantum);
+        for (int i = 0; i < count; i++) {
+            if (units[i] + (1L << 53) >>> 54 == 0) {
+                add(indexes[i], units[i] * quantum);
+            } else {
+                add(indexes[i], (units[i] & -1L << 11) * quantum);
+                add(indexes[i], (units[i] & (1L << 11) - 1) * quantum);
+            }
         }
     }
 
@@ -250,8 +250,13 @@ public final class ExactSums {
         for (int i = 0; i < count; i++) {
             int index = indexes[from + i];
             double sum = hasWide ? round(index) : parts[2 * index] + parts[2 * index + 1];
-            sums[i] = sum + (sum - sum);
+            sums[i] = finiteOrNaN(sum);
         }
+    }
+
+    /** Without a branch. Zero is +0. */
+    public static double finiteOrNaN(double value) {
+        return value * 0 + (value + 0.0);
     }
 
     /** With {@link #low}, all of a sum that is not wide. */

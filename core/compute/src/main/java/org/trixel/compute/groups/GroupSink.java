@@ -3,6 +3,7 @@ package org.trixel.compute.groups;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.Moments;
+import org.trixel.compute.state.ValueState;
 
 /**
  * Folds totals by column into the states of their groups. A scanner adds up the rows that share their {@link GroupRuns},
@@ -27,41 +28,74 @@ public final class GroupSink {
     private int[] ends = {};
     private int[] groupIndexes = {};
     private long[] runCounts = {};
+    private long[] runTotals = {};
     private int size;
+
+    private int from;
+    private int to;
+
+    /** By column. A run's total is the difference of two, which spares a loop whose length no branch could foresee. */
+    private long[] prefixes = {};
 
     public GroupSink(ScanState state) {
         this.state = state;
     }
 
     /**
-     * Says whose totals come next. Columns outside {@code from} and {@code to} are never read, nor are those of a run
-     * whose counts are all 0. It must be called anew after a drain.
+     * Says whose totals come next. Columns outside {@code from} and {@code to} are never read, and a run
+     * whose counts are all 0 is left out. It must be called anew after a drain.
      *
      * @param counts how many values each column has
      */
     public void enter(GroupRuns runs, int from, int to, int period, int category, int[] counts, int origin) {
-        if (starts.length < runs.count()) {
-            starts = new int[2 * runs.count()];
+        makeRoom(runs.count(), to);
+        this.from = from;
+        this.to = to;
+        long[] before = prefixes;
+        long sum = 0;
+        for (int x = from; x < to; x++) {
+            before[x] = sum;
+            sum += counts[origin + x];
+        }
+        before[to] = sum;
+        int found = 0;
+        for (int run = 0; sum != 0 && run < runs.count(); run++) {
+            int start = Math.min(to, Math.max(from, runs.starts[run]));
+            int end = Math.max(start, Math.min(to, runs.ends[run]));
+            long count = before[end] - before[start];
+            starts[found] = start;
+            ends[found] = end;
+            runCounts[found] = count;
+            runTotals[found] = runs.groups[run];
+            found += (int) (-count >>> 63);
+        }
+        findGroupIndexes(found, state.chunk().keyOf(period, category, 0));
+    }
+
+    private void makeRoom(int runs, int columns) {
+        if (starts.length < runs) {
+            starts = new int[2 * runs];
             ends = new int[starts.length];
             groupIndexes = new int[starts.length];
             runCounts = new long[starts.length];
+            runTotals = new long[starts.length];
         }
-        long keyOffset = state.chunk().keyOf(period, category, 0);
-        size = 0;
-        for (int run = 0; run < runs.count(); run++) {
-            int start = Math.max(from, runs.starts[run]);
-            int end = Math.min(to, runs.ends[run]);
-            long count = 0;
-            for (int x = start; x < end; x++) {
-                count += counts[origin + x];
-            }
-            int groupIndex = count == 0 ? GroupState.NO_GROUP : state.groupIndexOf(keyOffset + runs.groups[run]);
-            if (groupIndex != GroupState.NO_GROUP) {
-                starts[size] = start;
-                ends[size] = end;
-                groupIndexes[size] = groupIndex;
-                runCounts[size++] = count;
-            }
+        prefixes = prefixes.length > columns ? prefixes : new long[2 * columns + 1];
+    }
+
+    /** Drops the runs that this pass does not ask about. Their groups in space are in place of their totals. */
+    private void findGroupIndexes(int found, long keyOffset) {
+        int absent = 0;
+        for (int run = 0; run < found; run++) {
+            absent |= groupIndexes[run] = state.groupIndexOf(keyOffset + runTotals[run]);
+        }
+        size = absent < 0 ? 0 : found;
+        for (int run = 0; absent < 0 && run < found; run++) {
+            starts[size] = starts[run];
+            ends[size] = ends[run];
+            runCounts[size] = runCounts[run];
+            groupIndexes[size] = groupIndexes[run];
+            size += groupIndexes[run] == GroupState.NO_GROUP ? 0 : 1;
         }
     }
 
@@ -83,14 +117,38 @@ public final class GroupSink {
     }
 
     private void addFixed(Moments moments, Moments.Part part, long[] units, int origin, int exponent) {
-        for (int run = 0; run < size; run++) {
-            long highs = 0;
-            long lows = 0;
-            for (int x = origin + starts[run]; x < origin + ends[run]; x++) {
-                highs += units[x] >> Integer.SIZE;
-                lows += units[x] & 0xffffffffL;
+        long[] before = prefixes;
+        long sum = 0;
+        long magnitudes = 0;
+        long any = 0;
+        for (int x = size == 0 ? to : from; x < to; x++) {
+            long each = units[origin + x];
+            before[x] = sum;
+            sum += each;
+            magnitudes |= each ^ each >> 63;
+            any |= each;
+        }
+        before[to] = sum;
+        if (Long.numberOfLeadingZeros(magnitudes) <= Integer.SIZE + 1 - Integer.numberOfLeadingZeros(to - from)) {
+            addInHalves(moments, part, units, origin, exponent);
+        } else if (any != 0) {
+            for (int run = 0; run < size; run++) {
+                runTotals[run] = before[ends[run]] - before[starts[run]];
             }
-            moments.addFixed(part, groupIndexes[run], highs, lows, exponent);
+            moments.addFixed(part, groupIndexes, runTotals, size, exponent);
+        }
+    }
+
+    /** For totals that may exceed a long. */
+    private void addInHalves(Moments moments, Moments.Part part, long[] units, int origin, int exponent) {
+        for (int shift = 0; shift < Long.SIZE; shift += Integer.SIZE) {
+            for (int run = 0; run < size; run++) {
+                runTotals[run] = 0;
+                for (int x = origin + starts[run]; x < origin + ends[run]; x++) {
+                    runTotals[run] += shift == 0 ? units[x] & 0xffffffffL : units[x] >> Integer.SIZE;
+                }
+            }
+            moments.addFixed(part, groupIndexes, runTotals, size, exponent + shift);
         }
     }
 
@@ -128,6 +186,13 @@ public final class GroupSink {
                     break;
                 }
             }
+        }
+    }
+
+    /** Adds a finite value once for each that the counts tell of, in place of the other calls. */
+    public void addRepeated(ValueState target, double value) {
+        for (int run = 0; run < size; run++) {
+            target.addRepeated(groupIndexes[run], value, runCounts[run]);
         }
     }
 }

@@ -103,8 +103,8 @@ public final class ScanState {
         AggregateStates aggregates = new AggregateStates(plan);
         if (quantileQuery.isFirst()) {
             aggregates.forEach(
-                            (argument, moments) -> targets.add(new Target(argument, moments)),
-                            (pair, state) -> pairTargets.add(new PairTarget(pair, state)));
+                    (argument, moments) -> targets.add(new Target(argument, moments)),
+                    (pair, state) -> pairTargets.add(new PairTarget(pair, state)));
         }
         firstRankTarget = targets.size();
 
@@ -128,8 +128,8 @@ public final class ScanState {
                 capacity -> states().forEach(state -> state.grow(capacity)));
         boolean mayGain = quantiles > 0 || chunk.spaceCount() >= MIN_GROUPS_TO_FINISH;
         wholeGroups = quantileQuery.isFirst() && mayGain ? WholeGroups.of(job, chunk) : Optional.empty();
-        evaluator = Suppliers.memoize(() ->
-                aggregates.evaluator(job, Lists.transform(firstPassQuantiles, quantile -> quantile::answer)));
+        evaluator = Suppliers.memoize(
+                () -> aggregates.evaluator(job, Lists.transform(firstPassQuantiles, quantile -> quantile::answer)));
         clearGroups();
         for (int i = 0; !chunk.isSparse() && i < quantileQuery.keys().length; i++) {
             openInSpace.set((int) (quantileQuery.keys()[i] % chunk.spaceCount()));
@@ -167,7 +167,8 @@ public final class ScanState {
      * larger, or are for another site, to which their bytes were estimated as states. Each such partial must hold all of its tiles' cells.
      */
     public void finishWholeGroups() {
-        finishesGroups = isMergerAtSite && (long) Double.BYTES * job.entries().size() <= new StatePlan(job.aggregates()).bytesPerGroup();
+        finishesGroups = isMergerAtSite
+                && (long) Double.BYTES * job.entries().size() <= new StatePlan(job.aggregates()).bytesPerGroup();
     }
 
     /** Before a scanner is given the tile. */

@@ -71,8 +71,8 @@ public final class WholeGroups {
         cover.clear();
         for (Patch patch : wholeSlices.length == 0 ? List.<Patch>of() : tile.driving()) {
             GridPatch grid = (GridPatch) patch;
-            long[] rows =
-                    cover.computeIfAbsent(new Corner(grid.firstRow(), grid.firstColumn()), _ -> new long[GridPatch.ROWS]);
+            long[] rows = cover.computeIfAbsent(
+                    new Corner(grid.firstRow(), grid.firstColumn()), _ -> new long[GridPatch.ROWS]);
             for (int row = 0; row < GridPatch.ROWS; row++) {
                 rows[row] |= grid.rowMask(row);
             }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
 import org.trixel.compute.eval.EntryEvaluator;
 import org.trixel.compute.eval.EntryEvaluator.Finisher;
+import org.trixel.compute.exact.ExactSums;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.Expression;
@@ -83,8 +84,7 @@ public final class AggregateStates {
             products.sums(groupIndexes, from, count, values);
             weights.sums(groupIndexes, from, count, divisors);
             for (int i = 0; i < count; i++) {
-                double ratio = values[i] / divisors[i];
-                values[i] = ratio + (ratio - ratio);
+                values[i] = ExactSums.finiteOrNaN(values[i] / divisors[i]);
             }
         };
     }

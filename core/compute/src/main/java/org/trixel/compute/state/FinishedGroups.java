@@ -86,7 +86,8 @@ public final class FinishedGroups {
         int[] found = readKeys(in);
         for (int index = 0; index < values.length; index++) {
             double[] entry = values[index];
-            long[] nonZero = in.readColumn(Math.ceilDiv(found.length, Long.SIZE)).clone();
+            long[] nonZero =
+                    in.readColumn(Math.ceilDiv(found.length, Long.SIZE)).clone();
             in.require(found.length % Long.SIZE == 0 || nonZero[nonZero.length - 1] >>> found.length == 0);
             long least = in.readUnsigned();
             long[] distances = in.readColumn(Bitmaps.count(nonZero));

@@ -141,9 +141,9 @@ public final class Moments implements ValueState, MergedState {
         sums.add(groupIndex, high, low);
     }
 
-    /** Adds {@code (highs * 2^32 + lows) * 2^exponent} to a sum, or to a sum of squares. */
-    public void addFixed(Part part, int groupIndex, long highs, long lows, int exponent) {
-        (part == Part.SUM ? sums : squares).addFixed(groupIndex, highs, lows, exponent);
+    /** Adds {@code units[i] * 2^exponent} to each group's sum, or to its sum of squares. */
+    public void addFixed(Part part, int[] groupIndexes, long[] units, int count, int exponent) {
+        (part == Part.SUM ? sums : squares).addFixed(groupIndexes, units, count, exponent);
     }
 
     /** Counts nothing. */

@@ -470,7 +470,8 @@ public final class ScanService {
 
             private void add(Tile tile, TileWork work) {
                 if (scans == null) {
-                    scans = new LaneScans(() -> new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues).finishingWholeGroupsAt(catalog.format()));
+                    scans = new LaneScans(() -> new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues)
+                            .finishingWholeGroupsAt(catalog.format()));
                     scans.total().resumeFrom(carries);
                 }
                 LaneScans current = scans;
