@@ -73,7 +73,10 @@ class FinishedGroupsTest {
         mixed.add(scan(9, true).drain());
         mixed.add(scan(8, true).drain());
         assertThat(mixed.nextPass()).isFalse();
-        assertThatThrownBy(() -> mixed.finish(1000).forEach(Supplier::get)).hasMessageContaining("another tile");
+        assertThatThrownBy(() -> assertThat(
+                                mixed.finish(1000).stream().map(Supplier::get).toList())
+                        .isNotEmpty())
+                .hasMessageContaining("another tile");
     }
 
     private ChunkScan scan(int format, boolean isMergerAtSite) {
