@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.result.ResultBlock;
-import org.trixel.protocol.BlockCompression;
+import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.ResultFrame;
@@ -29,7 +29,7 @@ class BlockDecoderTest {
                     sent.add(Arrays.deepHashCode(values));
                     ResultWire.encode(
                             new ResultBlock.Dense(0, values),
-                            BlockCompression.PLANES,
+                            ResultCompression.PLANES,
                             block -> decoder.accept(
                                     ResultFrame.newBuilder().setBlock(block).build()));
                 }

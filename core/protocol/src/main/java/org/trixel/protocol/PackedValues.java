@@ -25,8 +25,8 @@ final class PackedValues {
     private PackedValues() {}
 
     /** Adds some groups of each entry to the block. */
-    static void pack(double[][] values, int from, int to, BlockCompression compression, BlockProto.Builder block) {
-        Packing ofOthers = compression == BlockCompression.PLANES ? Packing.FLOAT_PLANES : Packing.ZSTD;
+    static void pack(double[][] values, int from, int to, ResultCompression compression, BlockProto.Builder block) {
+        Packing ofOthers = compression == ResultCompression.PLANES ? Packing.FLOAT_PLANES : Packing.ZSTD;
         List<Packing> packings = Arrays.stream(values)
                 .map(entry -> packingOf(entry, from, to, ofOthers))
                 .toList();

@@ -66,10 +66,10 @@ public final class ResultWire {
 
     /** Gives the block as a series of small messages. */
     public static void encode(ResultBlock block, Consumer<BlockProto> messages) {
-        encode(block, BlockCompression.NONE, messages);
+        encode(block, ResultCompression.NONE, messages);
     }
 
-    public static void encode(ResultBlock block, BlockCompression compression, Consumer<BlockProto> messages) {
+    public static void encode(ResultBlock block, ResultCompression compression, Consumer<BlockProto> messages) {
         int groups = block.values()[0].length;
         int stride = groupsAMessage(block.values().length);
         for (int from = 0; from < groups; from += stride) {
@@ -90,7 +90,7 @@ public final class ResultWire {
     }
 
     /** The frame itself, unless it has a block that a receiver with this compression cannot read. */
-    public static JobFrame readableWith(BlockCompression compression, JobFrame frame) {
+    public static JobFrame readableWith(ResultCompression compression, JobFrame frame) {
         BlockProto block = frame.getBlock();
         boolean isReadable = switch (compression) {
             case NONE -> block.getPackedGroups() == 0;
@@ -120,7 +120,7 @@ public final class ResultWire {
                         Ints.toArray(message.getPeriodsList()), Longs.toArray(message.getTrixelsList()), values);
     }
 
-    private static BlockProto slice(ResultBlock block, int from, int to, BlockCompression compression) {
+    private static BlockProto slice(ResultBlock block, int from, int to, ResultCompression compression) {
         BlockProto.Builder message = BlockProto.newBuilder();
         switch (block) {
             case ResultBlock.Dense dense -> message.setFirstGroup(dense.firstGroup() + from);
@@ -130,7 +130,7 @@ public final class ResultWire {
                 }
             }
         }
-        if (compression == BlockCompression.NONE) {
+        if (compression == ResultCompression.NONE) {
             for (double[] values : block.values()) {
                 message.addValues(UnsafeByteOperations.unsafeWrap(PackedValues.bytesOf(values, from, to)));
             }

@@ -35,7 +35,7 @@ class PackedValuesTest {
             List<BlockProto> unpacked = new ArrayList<>();
             ResultWire.encode(block, plain::add);
             ResultWire.encode(
-                    block, BlockCompression.values()[1 + round / 100 % 2], packed -> unpacked.add(unpack(packed)));
+                    block, ResultCompression.values()[1 + round / 100 % 2], packed -> unpacked.add(unpack(packed)));
 
             assertThat(unpacked).as("round %s", round).isEqualTo(plain);
         }
@@ -50,33 +50,33 @@ class PackedValuesTest {
                 values[random.nextInt(2)][random.nextInt(values[0].length)] =
                         random.nextBoolean() ? AWKWARD[random.nextInt(AWKWARD.length)] : random.nextGaussian();
             }
-            assertThat(unpack(only(values, BlockCompression.PLANES)))
+            assertThat(unpack(only(values, ResultCompression.PLANES)))
                     .as("round %s", round)
-                    .isEqualTo(only(values, BlockCompression.NONE));
+                    .isEqualTo(only(values, ResultCompression.NONE));
         }
     }
 
     @Test
     void aMeanIsSentAsItsShorterSum() {
         double[][] values = meansAndCounts(new Random(39), 10_000);
-        int alone = only(new double[][] {values[0]}, BlockCompression.PLANES)
+        int alone = only(new double[][] {values[0]}, ResultCompression.PLANES)
                 .getValues(0)
                 .size();
 
-        assertThat(only(values, BlockCompression.PLANES).getValues(0).size()).isLessThan(alone * 2 / 3);
+        assertThat(only(values, ResultCompression.PLANES).getValues(0).size()).isLessThan(alone * 2 / 3);
     }
 
     @Test
     void anEarlierClientGetsThePackingsThatItKnows() {
         double[][] values = meansAndCounts(new Random(40), 1000);
         JobFrame frame = JobFrame.newBuilder()
-                .setBlock(only(values, BlockCompression.PLANES))
+                .setBlock(only(values, ResultCompression.PLANES))
                 .build();
         FetchRequest earlier = FetchRequest.newBuilder().setAcceptsPacked(true).build();
 
-        assertThat(ResultWire.readableWith(BlockCompression.readBy(earlier), frame)
+        assertThat(ResultWire.readableWith(ResultCompression.readBy(earlier), frame)
                         .getBlock())
-                .isEqualTo(only(values, BlockCompression.betweenNodes(8)))
+                .isEqualTo(only(values, ResultCompression.betweenNodes(8)))
                 .extracting(BlockProto::getPackingsList)
                 .isEqualTo(List.of(BlockProto.Packing.ZSTD, BlockProto.Packing.INTEGER_PLANES));
     }
@@ -89,7 +89,7 @@ class PackedValuesTest {
         return new double[][] {means, counts};
     }
 
-    private static BlockProto only(double[][] values, BlockCompression compression) {
+    private static BlockProto only(double[][] values, ResultCompression compression) {
         List<BlockProto> messages = new ArrayList<>();
         ResultWire.encode(new ResultBlock.Dense(0, values), compression, messages::add);
         assertThat(messages).hasSize(1);
@@ -112,7 +112,7 @@ class PackedValuesTest {
 
     private static BlockProto unpack(BlockProto block) {
         return ResultWire.readableWith(
-                        BlockCompression.NONE,
+                        ResultCompression.NONE,
                         JobFrame.newBuilder().setBlock(block).build())
                 .getBlock();
     }

@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.trixel.compute.quantile.QuantileCandidates;
 import org.trixel.compute.scan.GroupExtents;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.compute.scan.WholeGroups;
+import org.trixel.compute.scan.WholeGroupFinder;
 import org.trixel.compute.state.GroupState;
 import org.trixel.job.group.Chunk;
 import org.trixel.piece.GridPatch;
@@ -18,7 +18,7 @@ import org.trixel.piece.GridPatch;
  */
 public final class QuantileSettler {
     private final ScanState state;
-    private final WholeGroups whole;
+    private final WholeGroupFinder whole;
     private final List<QuantileCandidates> quantiles;
 
     /** Empty unless the pass has quantiles that could be settled so. */
@@ -28,7 +28,7 @@ public final class QuantileSettler {
                 : state.wholeGroups().map(whole -> new QuantileSettler(state, whole));
     }
 
-    private QuantileSettler(ScanState state, WholeGroups whole) {
+    private QuantileSettler(ScanState state, WholeGroupFinder whole) {
         this.state = state;
         this.whole = whole;
         quantiles = state.firstPassQuantiles();

@@ -80,7 +80,7 @@ public final class ScanState {
 
     private final CellCounts cellCounts;
     private final GroupTable groups;
-    private final Optional<WholeGroups> wholeGroups;
+    private final Optional<WholeGroupFinder> wholeGroups;
     private final Supplier<EntryEvaluator> evaluator;
     private final boolean isMergerAtSite;
     private boolean finishesGroups;
@@ -127,7 +127,7 @@ public final class ScanState {
                 plan.bytesPerGroup(),
                 capacity -> states().forEach(state -> state.grow(capacity)));
         boolean mayGain = quantiles > 0 || chunk.spaceCount() >= MIN_GROUPS_TO_FINISH;
-        wholeGroups = quantileQuery.isFirst() && mayGain ? WholeGroups.of(job, chunk) : Optional.empty();
+        wholeGroups = quantileQuery.isFirst() && mayGain ? WholeGroupFinder.of(job, chunk) : Optional.empty();
         evaluator = Suppliers.memoize(
                 () -> aggregates.evaluator(job, Lists.transform(firstPassQuantiles, quantile -> quantile::answer)));
         clearGroups();
@@ -151,7 +151,7 @@ public final class ScanState {
             return;
         }
         groups.clear();
-        wholeGroups.ifPresent(WholeGroups::clear);
+        wholeGroups.ifPresent(WholeGroupFinder::clear);
         // So that a group index is also an index into the query's key ranges.
         for (long key : quantileQuery.keys()) {
             groups.add(key);
@@ -179,7 +179,7 @@ public final class ScanState {
     }
 
     /** Empty unless the driver is rectilinear, its groups form a map, and this is the first pass. */
-    public Optional<WholeGroups> wholeGroups() {
+    public Optional<WholeGroupFinder> wholeGroups() {
         return wholeGroups;
     }
 

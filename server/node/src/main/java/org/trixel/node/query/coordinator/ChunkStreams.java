@@ -18,7 +18,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
-import org.trixel.protocol.BlockCompression;
+import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.Chunking;
 import org.trixel.protocol.v1.FetchRequest;
@@ -143,7 +143,7 @@ record ChunkStreams(
                 .limitedTo(windowFor(plan, isStripe ? StripePlan.MAX_STRIPES : 1))
                 .mergeAll(chunks, template, chunk -> {
                     Consumer<JobFrame> attempt = delivery.newAttempt(chunk);
-                    return frame -> attempt.accept(ResultWire.readableWith(BlockCompression.readBy(request), frame));
+                    return frame -> attempt.accept(ResultWire.readableWith(ResultCompression.readBy(request), frame));
                 });
     }
 

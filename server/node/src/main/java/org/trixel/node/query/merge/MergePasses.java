@@ -21,7 +21,7 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobShare;
-import org.trixel.protocol.BlockCompression;
+import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.JobFrame;
@@ -69,7 +69,7 @@ final class MergePasses {
 
     private final CpuScheduler cpu;
     private final MergeOrder order;
-    private final BlockCompression compression;
+    private final ResultCompression compression;
     private final JobShare share;
     private final TileScans scans;
     private final MemoryAccount account;
@@ -104,7 +104,7 @@ final class MergePasses {
         this.sparseValuesDone = sparseValuesDone;
         this.out = out;
         share = order.share();
-        compression = order.packs() ? BlockCompression.betweenNodes(format) : BlockCompression.NONE;
+        compression = order.packs() ? ResultCompression.betweenNodes(format) : ResultCompression.NONE;
     }
 
     MergeOutcome.Done run(TileListing tiles) {

@@ -14,7 +14,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
-import org.trixel.protocol.BlockCompression;
+import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
@@ -116,7 +116,7 @@ public final class MergeService {
             ChunkResultCache.Chunk chunk, MergeOrder order, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
         return chunk.replay(frame -> {
             traffic.hear(frame);
-            out.accept((order.packs() ? frame : ResultWire.readableWith(BlockCompression.NONE, frame)).toBuilder());
+            out.accept((order.packs() ? frame : ResultWire.readableWith(ResultCompression.NONE, frame)).toBuilder());
         });
     }
 }

@@ -28,7 +28,7 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.PieceCutter;
-import org.trixel.protocol.BlockCompression;
+import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 
 /**
@@ -122,7 +122,7 @@ final class SampleJobs {
             });
         }
         steps.execute(() -> merge.finish(GROUPS_A_BLOCK)
-                .forEach(block -> ResultWire.encode(block.get(), BlockCompression.PLANES, ResultWire::decode)));
+                .forEach(block -> ResultWire.encode(block.get(), ResultCompression.PLANES, ResultWire::decode)));
         return merge.cellsScanned();
     }
 

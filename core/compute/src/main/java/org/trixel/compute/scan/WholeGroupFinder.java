@@ -18,7 +18,7 @@ import org.trixel.piece.Patch;
  * them. That is so if the tile's patches cover the group's {@link GroupExtents extent}, since a position has one owner,
  * and the tile's times hold its period. It may miss some, which only costs time. Not thread-safe.
  */
-public final class WholeGroups {
+public final class WholeGroupFinder {
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
 
     private record Corner(int row, int column) {}
@@ -33,11 +33,11 @@ public final class WholeGroups {
     private final BitSet periods = new BitSet();
     private long[] wholeSlices = {};
 
-    static Optional<WholeGroups> of(Job job, Chunk chunk) {
-        return GroupExtents.of(job).map(extents -> new WholeGroups(chunk, extents));
+    static Optional<WholeGroupFinder> of(Job job, Chunk chunk) {
+        return GroupExtents.of(job).map(extents -> new WholeGroupFinder(chunk, extents));
     }
 
-    private WholeGroups(Chunk chunk, GroupExtents extents) {
+    private WholeGroupFinder(Chunk chunk, GroupExtents extents) {
         this.chunk = chunk;
         this.extents = extents;
         finder = new PeriodFinder(chunk);

@@ -3,7 +3,7 @@ package org.trixel.protocol;
 import org.trixel.protocol.v1.FetchRequest;
 
 /** Which of the packings of {@code result.proto} a block may have. Each allows all that the one before does. */
-public enum BlockCompression {
+public enum ResultCompression {
     NONE,
 
     /** Constants, whole numbers, and Zstandard over other values as they are. */
@@ -15,11 +15,11 @@ public enum BlockCompression {
     private static final int FIRST_FORMAT_OF_PLANES = 9;
 
     /** What every node reads, once the catalog has this format. */
-    public static BlockCompression betweenNodes(int format) {
+    public static ResultCompression betweenNodes(int format) {
         return format >= FIRST_FORMAT_OF_PLANES ? PLANES : BASIC;
     }
 
-    public static BlockCompression readBy(FetchRequest request) {
+    public static ResultCompression readBy(FetchRequest request) {
         if (!request.getAcceptsPacked()) {
             return NONE;
         }
