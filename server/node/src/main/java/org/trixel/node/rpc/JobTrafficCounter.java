@@ -110,6 +110,16 @@ public final class JobTrafficCounter {
 
     /** As {@link #ask}. A scan's request may be large, so to another site it takes this node's row, in case this dies. */
     public void scan(Member to, ScanRequest request, Consumer<JobFrame> replies) {
+        scan(to, PeersGrpc.getScanMethod(), request, replies);
+    }
+
+    /** As {@link #scan}. The only reply that is passed on is the partial. */
+    public void combine(Member to, ScanRequest request, Consumer<JobFrame> replies) {
+        scan(to, PeersGrpc.getCombineMethod(), request, replies);
+    }
+
+    private void scan(
+            Member to, MethodDescriptor<ScanRequest, JobFrame> method, ScanRequest request, Consumer<JobFrame> replies) {
         int raw = request.getCarriesList().stream().mapToInt(ByteString::size).sum();
         count(
                 to,
@@ -122,7 +132,7 @@ public final class JobTrafficCounter {
                 : request.toBuilder().setSender(account.get().ownRow()).build();
         attempt(
                 to,
-                PeersGrpc.getScanMethod(),
+                method,
                 number -> sent.toBuilder().setAttempt(number).build(),
                 replies);
     }

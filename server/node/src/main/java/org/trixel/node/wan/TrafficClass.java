@@ -19,6 +19,7 @@ enum TrafficClass {
     private static final Map<MethodDescriptor<?, ?>, TrafficClass> BY_METHOD = Map.of(
             PeersGrpc.getMergeMethod(), JOB,
             PeersGrpc.getScanMethod(), JOB,
+            PeersGrpc.getCombineMethod(), JOB,
             PeersGrpc.getExtractMethod(), JOB,
             PeersGrpc.getSummariseMethod(), JOB,
             PeersGrpc.getRelayMethod(), INGEST,

@@ -23,7 +23,7 @@ class CallLimitsTest {
                         "Relay",
                         "Store",
                         "Merge",
-                        "Scan",
+                        "Scan", "Combine",
                         "Summarise");
     }
 }

@@ -235,7 +235,8 @@ final class MergePasses {
             }
         }
 
-        private void scanWave(List<Tile> tiles) {
+        private void scanWave(List<Tile> all) {
+            List<Tile> tiles = merge.needsOnePass() ? scans.combiners().combine(all, this::add) : all;
             if (order.staysAtSite()) {
                 // Saves scanning the other tiles for a chunk that must move to another site anyway.
                 TilesUnanswered.throwIfAny(scans.withoutLiveHolder(tiles, account));

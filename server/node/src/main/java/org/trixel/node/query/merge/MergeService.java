@@ -1,5 +1,6 @@
 package org.trixel.node.query.merge;
 
+import org.trixel.node.scheduler.memory.MemoryPool;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -52,6 +53,10 @@ public final class MergeService {
                 new StagePreparation.Known());
         stageChunks = new StageChunks(results.stages());
         aheadChunks = new AheadChunks(node, plans, results, maxAheadStandstill);
+    }
+
+    CombineService combinerWithin(MemoryPool room) {
+        return new CombineService(node, plans, room);
     }
 
     public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {

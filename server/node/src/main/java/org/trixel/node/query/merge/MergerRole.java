@@ -21,6 +21,7 @@ public final class MergerRole {
     private static final Duration MAX_AHEAD_STANDSTILL = Duration.ofMinutes(10);
 
     private final MergeService merges;
+    private final CombineService combiner;
 
     public MergerRole(
             PeerNetwork network,
@@ -32,6 +33,7 @@ public final class MergerRole {
             ChunkResultCache results) {
         merges = new MergeService(
                 network, catalog.view(), plans, results, limits, cpu, memory.merges(), MAX_AHEAD_STANDSTILL);
+        combiner = merges.combinerWithin(memory.relays());
         AtomicLong seen = new AtomicLong();
         catalog.onChange(() -> {
             long changedAt = catalog.access().changedAt();
@@ -47,5 +49,9 @@ public final class MergerRole {
                 PeersGrpc.getMergeMethod(),
                 PEER,
                 guard.guard(request -> request.getJob().getId(), forPeers(merges::merge)));
+        routes.stream(
+                PeersGrpc.getCombineMethod(),
+                PEER,
+                guard.guard(request -> request.getJob().getId(), forPeers(combiner::combine)));
     }
 }

@@ -66,6 +66,20 @@ final class TileScans {
         ScanRequest template = request()
                 .setQuantileQuery(UnsafeByteOperations.unsafeWrap(quantileQuery))
                 .build();
+        return scanning(template, carries, account, use);
+    }
+
+    /** Likewise for a {@link CombineService}, which can add no group that a holder has finished. */
+    ScatterGather<Tile> scanningStates(MemoryAccount account, BiConsumer<byte[], List<Tile>> use) {
+        return scanning(request().setIsForCombiner(true).build(), List.of(), account, use);
+    }
+
+    Combiners combiners() {
+        return new Combiners(node, order, chunk, traffic);
+    }
+
+    private ScatterGather<Tile> scanning(
+            ScanRequest template, List<Carry> carries, MemoryAccount account, BiConsumer<byte[], List<Tile>> use) {
         return asking(template, carries, replicas(account), order.timeout(), use)
                 .balancedBy(order.share().isSmall() ? node.smallJobRequests() : node.largeJobRequests(), Tile::hashCode)
                 .sparing(spared());

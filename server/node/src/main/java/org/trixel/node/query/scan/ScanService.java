@@ -220,7 +220,7 @@ public final class ScanService {
             carries = request.getCarriesList().stream()
                     .map(bytes -> Carry.of(bytes.toByteArray()))
                     .toList();
-            mayShareValues = network.isAtThisSite(caller);
+            mayShareValues = network.isAtThisSite(caller) && !request.getIsForCombiner();
             isProbe = request.getIsProbe();
             readsFromSite = request.getReadsFromSite();
             staysAtSite = request.getStayAtSite();
