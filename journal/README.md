@@ -183,6 +183,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [The release against the last one and the baseline](measurements/three-commits.md)
 - [The upgrade from 0.3.0 to 0.4.0, on real products](measurements/upgrade-to-0-4.md)
 - [What waits on 180 machines](measurements/what-waits-on-180.md)
+- [Where the main job's time goes on 180 machines](measurements/where-the-time-goes.md)
 
 ## Bugs
 
