@@ -62,7 +62,7 @@ Nine of those ten were at the client's site, and eight of them relayed 54 to 67 
 | | small p50; p99, s | million cells/s a core | of 40 s: scans; virtual threads; compilers; outside the node; host; idle |
 |---|---|---|---|
 | Minutes 3 and 4, while a profiler started on six nodes | 0.70; 6.9 | 259 | 9.2; 7.2; 4.2; 8.9; 4.3; 2.7 |
-| Scaled for twice the cores, without ingests | 0.47; 2.2 | 160, as reported for 360 cores, so 320 | 11.9; 8.5; 1.8; 9.5; 4.7; 0.3 |
+| Jobs and rates for twice the cores, without ingests | 0.47; 2.2 | 160, as reported for 360 cores, so 320 | 11.9; 8.5; 1.8; 9.5; 4.7; 0.3 |
 | Warm, with no profiler | 0.38; 1.8 | 379 | not recorded |
 
 Nothing failed, and the one to three jobs that the reference checked in each were exact. At twice the load nothing gave way but the large jobs' rate. The first row is spoiled by the profiler, though it may show again what a few slow nodes cost.
