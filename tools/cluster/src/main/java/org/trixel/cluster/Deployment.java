@@ -77,9 +77,8 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             for (Member member : federation.members()) {
                 writeNode(member, authority, TokenHashes.of(token, operatorToken), folder.resolve(member.name()));
             }
-            Node.permitOf(folder.resolve(InitialVoters.bootstrapNode(federation).name())
-                            .resolve(CONFIG))
-                    .grantWithFolder();
+            Member first = InitialVoters.bootstrapNode(federation);
+            Node.permitOf(folder.resolve(first.name()).resolve(CONFIG)).grantWithFolder(first.host());
             writeEnvironments(folder, federation.members(), Set.of(), token);
             writeOperatorEnvironment(folder, operatorToken);
         } catch (IOException e) {

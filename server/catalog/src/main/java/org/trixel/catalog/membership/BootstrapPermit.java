@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -54,9 +57,26 @@ public final class BootstrapPermit {
         issueAs(inMemory);
     }
 
-    /** For a node whose folder may yet be copied to another machine. */
-    public void grantWithFolder() throws IOException {
-        issueAs(isPortable ? file : inMemory);
+    /**
+     * For a node whose folder may yet be copied to its host. A node that runs on another machine cannot revoke a permit in
+     * this one's memory, so none is left here for it.
+     */
+    public void grantWithFolder(String host) throws IOException {
+        if (isPortable) {
+            issueAs(file);
+        } else if (!isAnotherMachine(host)) {
+            grant();
+        }
+    }
+
+    /** A name that is not known yet may be meant for this one. */
+    private static boolean isAnotherMachine(String host) throws IOException {
+        try {
+            InetAddress address = InetAddress.getByName(host);
+            return !address.isLoopbackAddress() && NetworkInterface.getByInetAddress(address) == null;
+        } catch (UnknownHostException _) {
+            return false;
+        }
     }
 
     private static void issueAs(Path place) throws IOException {

@@ -19,6 +19,9 @@ import org.trixel.protocol.security.NodeCredentials;
 class BootstrapPermitTest {
     private static final String LONG_AGO = "2020-01-01T00:00:00Z\n";
 
+    /** Reserved for documents. Nothing is sent to it. */
+    private static final String ELSEWHERE = "198.51.100.7";
+
     @TempDir
     Path folder;
 
@@ -26,7 +29,7 @@ class BootstrapPermitTest {
     void theFileOfAFullSizedFederationCountsUntilItExpiresOrIsUsed() throws IOException {
         BootstrapPermit permit = permitOf("a1", 5, 5, 5);
         Path file = folder.resolve("a1.may-found");
-        permit.grantWithFolder();
+        permit.grantWithFolder(ELSEWHERE);
         assertThat(permit.isValid()).isTrue();
         assertThat(permit.isGranted()).isFalse();
         assertExpiresInAWeek(permit, file);
@@ -43,7 +46,10 @@ class BootstrapPermitTest {
         Files.createFile(folder.resolve("a1.may-found"));
         assertThat(permit.isValid()).isFalse();
 
-        permit.grantWithFolder();
+        permit.grantWithFolder(ELSEWHERE);
+        assertThat(permit.isValid()).isFalse();
+
+        permit.grantWithFolder("127.0.0.2");
         assertThat(permit.isValid()).isTrue();
         assertThat(permitOf("another", 5, 5, 4).isValid()).isFalse();
         Path inMemory = DiskMark.folder()
