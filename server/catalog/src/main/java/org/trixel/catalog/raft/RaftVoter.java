@@ -80,6 +80,7 @@ public final class RaftVoter implements AutoCloseable {
     private final RatisStateMachine stateMachine;
     private final StaleConnectionReset staleConnectionReset;
     private final EndedThreads endedThreads;
+    private final AdaptiveTimeouts timeouts;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
 
@@ -94,6 +95,7 @@ public final class RaftVoter implements AutoCloseable {
         this.server = server;
         this.division = server.getDivision(group);
         this.stateMachine = stateMachine;
+        this.timeouts = AdaptiveTimeouts.install(division, health);
         this.staleConnectionReset = new StaleConnectionReset(division, health);
         this.endedThreads = new EndedThreads(division, health);
     }
@@ -142,7 +144,6 @@ public final class RaftVoter implements AutoCloseable {
                 .build();
         try {
             server.start();
-            AdaptiveTimeouts.install(server.getDivision(group), settings.health());
             return new RaftVoter(replica, server, group, stateMachine, settings.health());
         } catch (IOException | RuntimeException e) {
             // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
@@ -367,8 +368,9 @@ public final class RaftVoter implements AutoCloseable {
         EarlyElections.stand(division, minSilence);
     }
 
-    /** To be called about once a second. See {@link JointElections#letStand}. */
+    /** To be called about once a second, by one thread. See {@link JointElections#letStand}. */
     public void takePartInElections() {
+        timeouts.countFailedElections();
         JointElections.letStand(division);
     }
 

@@ -46,6 +46,11 @@ public final class EarlyElections {
         }
     }
 
+    /** Until a voter first hears of a leader, Ratis gives it shorter timeouts, which nothing can stretch. */
+    public static void endFirstElection(RaftServer.Division division) {
+        RatisInternals.call(division, "setFirstElection", "elections that fail");
+    }
+
     /**
      * The timer waits for this too. Ratis logs an append some time after accepting it, and does not check its term again.
      * So it would replace what the voter had meanwhile committed as a leader.
