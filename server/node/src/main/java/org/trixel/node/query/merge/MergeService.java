@@ -53,15 +53,10 @@ public final class MergeService {
         aheadChunks = new AheadChunks(node, plans, results, maxAheadStandstill);
     }
 
-    /** For so long, scans go to the holder's twins where they can. */
-    void avoid(Member holder, Duration time) {
-        node.smallJobRequests().avoid(holder, time);
-        node.largeJobRequests().avoid(holder, time);
-    }
-
     public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {
         JobTrafficCounter traffic =
                 new JobTrafficCounter(node.network(), request.getJob().getId());
+        traffic.received(request);
         Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         // Nobody waits for a chunk that is only kept.
         try (ProgressSigns signs = ProgressSigns.toPeer(node.cpu()::steps, request.getKeepOnly() ? _ -> {} : out)) {
