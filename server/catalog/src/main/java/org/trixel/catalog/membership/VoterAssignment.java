@@ -229,17 +229,22 @@ final class VoterAssignment {
 
     /** For any thread. The lead stays at this site if it can. */
     void handOver(RaftVoter leader) throws InterruptedException, IOException {
-        List<VoterSeat> live = List.copyOf(Maps.filterValues(leader.silences(), silence -> silence.compareTo(LATELY) < 0)
-                .keySet());
+        List<VoterSeat> live =
+                List.copyOf(Maps.filterValues(leader.silences(), silence -> silence.compareTo(LATELY) < 0)
+                        .keySet());
         Map<Member, Description> answers =
                 peers.describe(live.stream().map(this::nodeOf).toList());
         Optional<VoterSeat> successor = live.stream()
                 .filter(leader.seats()::contains)
                 .filter(seat -> isFitToLead(seat, answers.getOrDefault(nodeOf(seat), Description.getDefaultInstance())))
-                .min(Comparator.comparing(seat -> !nodeOf(seat).site().equals(node.self().site())));
+                .min(Comparator.comparing(
+                        seat -> !nodeOf(seat).site().equals(node.self().site())));
         if (successor.isPresent()) {
-            LOG.info("Transferring leadership to {}, since this node stops.", successor.get().id());
-            var _ = InterruptibleWaits.join(leader.transferLeadership(successor.get()).exceptionally(_ -> false));
+            LOG.info(
+                    "Transferring leadership to {}, since this node stops.",
+                    successor.get().id());
+            var _ = InterruptibleWaits.join(
+                    leader.transferLeadership(successor.get()).exceptionally(_ -> false));
         }
     }
 

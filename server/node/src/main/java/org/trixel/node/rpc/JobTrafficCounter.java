@@ -119,7 +119,10 @@ public final class JobTrafficCounter {
     }
 
     private void scan(
-            Member to, MethodDescriptor<ScanRequest, JobFrame> method, ScanRequest request, Consumer<JobFrame> replies) {
+            Member to,
+            MethodDescriptor<ScanRequest, JobFrame> method,
+            ScanRequest request,
+            Consumer<JobFrame> replies) {
         int raw = request.getCarriesList().stream().mapToInt(ByteString::size).sum();
         count(
                 to,
@@ -130,11 +133,7 @@ public final class JobTrafficCounter {
         ScanRequest sent = network.isAtThisSite(to)
                 ? request
                 : request.toBuilder().setSender(account.get().ownRow()).build();
-        attempt(
-                to,
-                method,
-                number -> sent.toBuilder().setAttempt(number).build(),
-                replies);
+        attempt(to, method, number -> sent.toBuilder().setAttempt(number).build(), replies);
     }
 
     /** Within the site, the callee begins with no {@link Allowance}. */

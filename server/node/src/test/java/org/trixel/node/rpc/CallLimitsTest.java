@@ -23,7 +23,8 @@ class CallLimitsTest {
                         "Relay",
                         "Store",
                         "Merge",
-                        "Scan", "Combine",
+                        "Scan",
+                        "Combine",
                         "Summarise");
     }
 }

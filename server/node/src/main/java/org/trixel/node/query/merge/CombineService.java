@@ -44,8 +44,10 @@ record CombineService(MergerResources node, JobPlanner plans, MemoryPool room) {
         Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         JobPlan plan = plans.ofReference(request.getJob());
         Chunk chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
-        List<Tile> tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
-        long bytes = COPIES_OF_THE_GROUPS * ChunkMerge.bytesNeeded(plan.job(), chunk) + (long) BYTES_A_TILE * tiles.size();
+        List<Tile> tiles =
+                request.getTilesList().stream().map(ModelWire::decode).toList();
+        long bytes =
+                COPIES_OF_THE_GROUPS * ChunkMerge.bytesNeeded(plan.job(), chunk) + (long) BYTES_A_TILE * tiles.size();
         try (var _ = room.tryHold(new Object(), bytes).orElseThrow(() -> declined("it has no room"));
                 var _ = plans.hold(plan);
                 ProgressSigns signs = ProgressSigns.toPeer(traffic::repliesHeard, out)) {

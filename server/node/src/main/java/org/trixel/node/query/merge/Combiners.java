@@ -76,12 +76,9 @@ record Combiners(MergerResources node, MergeOrder order, Chunk chunk, JobTraffic
                         task,
                         new IdleTimeout(Duration.ZERO),
                         traffic::countOvertaken)
-                .spreadIf(true)
-                .hedgedBy(new StragglerDetector(ChronoUnit.FOREVER.getDuration()))
-                .run(slices)
-                .stream()
-                .flatMap(List::stream)
-                .toList();
+                .spreadIf(true).hedgedBy(new StragglerDetector(ChronoUnit.FOREVER.getDuration())).run(slices).stream()
+                        .flatMap(List::stream)
+                        .toList();
     }
 
     /** Never for a submitted job, which must be able to finish at a whole site when its limit is used up. */

@@ -1,6 +1,5 @@
 package org.trixel.node.query.merge;
 
-import org.trixel.node.scheduler.memory.MemoryPool;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -15,6 +14,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.ChunkDone;
