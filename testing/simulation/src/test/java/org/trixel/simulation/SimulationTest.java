@@ -62,6 +62,7 @@ class SimulationTest {
         "job done after retries",
         "job begun again after an ingest",
         "fetch done",
+        "slice combined",
         "fetch STRIPE",
         "fetch LAST",
         "packed block across sites",

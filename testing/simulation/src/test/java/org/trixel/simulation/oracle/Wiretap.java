@@ -34,6 +34,9 @@ public record Wiretap(World world) implements Sockets.Tap {
             case JobFrame frame -> {
                 world.note(from, "->", to, method, frame.getContentCase().name(), frame.getSerializedSize());
                 checkFrame(frame, !from.site().equals(to.site()));
+                if (frame.hasPartial() && method.equals("Combine")) {
+                    world.count("slice combined");
+                }
             }
             case ScanRequest request
             when request.getCarriesCount() > 0 -> {
