@@ -15,7 +15,7 @@ LEAST_USER = {
     **dict.fromkeys(["Ping", "Status", "ShowUpgrade", "ListJobs", "ListVersions", "ListTags"], "stranger"),
     **dict.fromkeys(["CreateDataset", "ListLanes"], "stranger"),
     **dict.fromkeys(["DescribeDatasets", "ShowMap", "Explain", "Submit", "Fetch", "ShowJob"], "reader"),
-    **dict.fromkeys(["ListExport", "Export", "Save"], "reader"),
+    **dict.fromkeys(["ListExport", "Export", "ReadCells", "ReadRows", "Save"], "reader"),
     **dict.fromkeys(["AlterDataset", "Ingest", "CommitParts", "AbortParts", "Delete"], "writer"),
     **dict.fromkeys(["ChangeRights", "CancelJob"], "owner"),
     **dict.fromkeys(["ChangeUser", "ListUsers", "ReadAudit", "ChangeTag", "DropDataset", "Retain"], "operator"),

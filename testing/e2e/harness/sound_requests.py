@@ -60,6 +60,11 @@ SOUND_REQUESTS = {
     "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
     "ListExport": lambda: client.ExportListRequest(id=EXPORT, dataset="target", window=WINDOW, **TIMEOUT),
     "Export": lambda: client.ExportRequest(id=EXPORT, window=WINDOW, **TIMEOUT),
+    "ReadCells": lambda: client.CellsRequest(
+        export=SOUND_REQUESTS["ListExport"](),
+        selection={"layers": [0], "steps": [pieces.FIRST_STEP.start], "rows": [0], "columns": [0]},
+    ),
+    "ReadRows": lambda: client.RowsRequest(export=SOUND_REQUESTS["ListExport"](), layers=[0]),
     "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),
     "SplitTiles": lambda: tile_map.SplitRequest(tiles=[HOME_TILE], shape={"levels": 1, "parts": 1}, **TIMEOUT),
     "SetSplitting": lambda: tile_map.SplittingRequest(**TIMEOUT),

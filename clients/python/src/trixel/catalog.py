@@ -1,6 +1,7 @@
 """What the catalog says of datasets, at the newest version or at a snapshot."""
 
 import json
+import math
 import uuid
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
@@ -28,6 +29,7 @@ from trixel.v1.job_pb2 import Explanation, SubmitRequest
 
 _CALENDARS = {"STANDARD": times.STANDARD, "DAY_360": "360_day", "ALL_LEAP": "all_leap"}
 
+MAX_CELL_BYTES = 2**28
 _NO_SAVES = 2**63 - 1
 _FIRST_STEPS = -(2**63)
 
@@ -90,6 +92,12 @@ class Description:
             [np.empty(0, np.int64), *(run.first + run.interval * np.arange(run.count) for run in runs)]
         )
 
+    def first_layer(self, name: str) -> int:
+        """Layers are numbered through all stored variables. One that has a twin is read from that."""
+        variables = self.message.dataset.variables
+        index = [each.name for each in variables].index(name + TWIN_SUFFIX * (name in self._twinned))
+        return sum(math.prod(len(level.values) for level in each.dimensions) for each in variables[:index])
+
     def step(self, stamp: int) -> tuple[int, int]:
         moved = self.message.coverage.moved_variables
         time = int(self.steps(moved)[self.steps() == stamp].min(initial=stamp))
@@ -150,6 +158,7 @@ class Catalog:
     federation: Federation
     snapshot: str | None = None
     may_reuse: bool = True
+    max_cell_bytes: int = MAX_CELL_BYTES
 
     @property
     def version(self) -> int | None:
@@ -162,6 +171,11 @@ class Catalog:
         """The coverage may take the node a walk over all the dataset's batches. Its times never do."""
         page = self.page(DescribeRequest(dataset=name, wants_coverage=wants_coverage, wants_steps=wants_steps))
         return Description(page.datasets[0])
+
+    def pinned_at(self, name: str) -> tuple["Catalog", Description]:
+        """This view at a fixed snapshot, and a dataset's description there, with its steps."""
+        page = self.page(DescribeRequest(dataset=name, wants_steps=True))
+        return replace(self, snapshot=self.snapshot or str(page.snapshot)), Description(page.datasets[0])
 
     def describe_again(self, source: Stored, **wants: bool) -> Description:
         return _checked(self.describe(source.name, **wants), source)

@@ -4,19 +4,21 @@ import getpass
 import json
 import os
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import replace
+from numbers import Real
 from pathlib import Path
 from typing import Any, Literal, Self
 
 import pandas as pd
+import xarray as xr
 
-from trixel import command, exports, ingest, jobs, rights, saves, times, versions
+from trixel import cells, command, exports, ingest, jobs, rights, saves, times, versions
 from trixel.api.arrays import Dataset
-from trixel.catalog import EDGES, Catalog
+from trixel.catalog import EDGES, MAX_CELL_BYTES, Catalog
 from trixel.errors import NotFound, Refused, bad_argument
-from trixel.jobs import Job
+from trixel.jobs import MAX_BYTES, Job
 from trixel.query import compiler
 from trixel.query.model import Query
 from trixel.query.written import WrittenJob
@@ -105,6 +107,26 @@ class Store:
         """The jobs that your token's user submitted in the last day, oldest first."""
         return jobs.submitted(self._catalog.federation)
 
+    def cells(self, name: str) -> xr.Dataset:
+        """A plain `xarray.Dataset` at one snapshot, which fetches the cells that are read of it, and runs no job."""
+        return cells.opened(self._catalog, _checked_name(name))
+
+    def rows(
+        self,
+        name: str,
+        variables: str | Collection[str] | None = None,
+        *,
+        time: Any = None,
+        region: Any = None,
+        max_bytes: int = MAX_BYTES,
+    ) -> xr.Dataset:
+        """A swath's cells along `obs`, in memory. `time` and `region` are those of `export`."""
+        catalog, description = self._catalog.pinned_at(_checked_name(name))
+        window = exports.window(description.shape.calendar, time, region)
+        return cells.rows(
+            catalog, description, [variables] if isinstance(variables, str) else variables, window, max_bytes
+        )
+
     def export(self, name: str, folder: str | os.PathLike[str], *, time: Any = None, region: Any = None) -> list[Path]:
         """Writes a dataset's cells as NetCDF files, as `trixel export` does, and returns their paths.
 
@@ -161,18 +183,22 @@ class Store:
         return list(self)
 
 
-def connect(url: str | None = None, token: str | None = None, *, timeout: Duration = "60s") -> Store:
+def connect(
+    url: str | None = None, token: str | None = None, *, timeout: Duration = "60s", max_cell_bytes: int = MAX_CELL_BYTES
+) -> Store:
     """Connects to the nodes in `url`, comma-separated. The defaults are `TRIXEL_URL` and `TRIXEL_TOKEN`.
 
     `timeout` bounds the time that a request may wait without progress, not the whole request.
+    `max_cell_bytes` bounds the unreduced cells that one result may fetch, for xarray to do what the nodes cannot.
     """
+    limit = _cell_bytes(max_cell_bytes)
     federation = _federation(url, token, timeout)
-    return Store(Catalog(federation), federation.close)
+    return Store(Catalog(federation, max_cell_bytes=limit), federation.close)
 
 
-def local(path: str | os.PathLike[str]) -> Store:
+def local(path: str | os.PathLike[str], *, max_cell_bytes: int = MAX_CELL_BYTES) -> Store:
     """Starts one node with its data in a folder, or rejoins it. Closing the store stops the node if this started it."""
-    folder = Path(path).expanduser().resolve()
+    folder, limit = Path(path).expanduser().resolve(), _cell_bytes(max_cell_bytes)
     listing, option = folder / "cluster.json", f"--dir={folder}"
     before = json.loads(listing.read_text())["nodes"] if listing.exists() else []
     nodes = command.run("cluster", "up", option, *([] if before else ["--sites=1", "--nodes-per-site=1"]))["nodes"]
@@ -182,7 +208,19 @@ def local(path: str | os.PathLike[str]) -> Store:
         environment = command.run("cluster", "env", option)
         federation = _federation(environment["TRIXEL_URL"], environment["TRIXEL_TOKEN"], "60s")
         cleanup.callback(federation.close)
-        return Store(Catalog(federation), cleanup.pop_all().close)
+        return Store(Catalog(federation, max_cell_bytes=limit), cleanup.pop_all().close)
+
+
+def _checked_name(name: object) -> str:
+    if not isinstance(name, str) or not name:
+        raise NotFound("BAD_ARGUMENT", f"{name!r} is not the name of a dataset.")
+    return name
+
+
+def _cell_bytes(limit: object) -> int:
+    if isinstance(limit, bool) or not isinstance(limit, Real) or not float(limit) >= 0:
+        raise bad_argument(f"max_cell_bytes must be a number of bytes, such as 2**30, not {limit!r}.")
+    return int(min(float(limit), 2**62))
 
 
 def _federation(url: str | None, token: str | None, timeout: Duration) -> Federation:

@@ -69,6 +69,11 @@ def without_leap_days(millis: int) -> int:
     return millis - int(np.clip(millis - _leap_days(), 0, DAY).sum())
 
 
+def in_noleap_calendar(millis: NDArray[np.int64]) -> NDArray[np.int64]:
+    """The same dates, none of which is a 29 February, as that calendar counts them from its own 1970."""
+    return millis - DAY * (_leap_days().searchsorted(millis, "right") - _leap_days().searchsorted(0))
+
+
 def with_leap_days(millis: NDArray[np.int64]) -> NDArray[np.int64]:
     """The times that `without_leap_days` was given."""
     skipped = _leap_days() - DAY * np.arange(len(_leap_days()))

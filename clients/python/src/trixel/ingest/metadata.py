@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from trixel.cells.axes import DESCENDING_AXES
 from trixel.ingest.positions import Integers, Positions
 from trixel.query.area import FIRST_LONGITUDE, MICRO, TURN
 from trixel.v1.attribute_pb2 import AttributeProto
@@ -25,6 +26,8 @@ def metadata_of(positions: Positions, names: Iterable[str]) -> DatasetMetadataPr
     metadata = DatasetMetadataProto(attributes=_attributes(positions.data.attrs))
     if (first := _first_longitude(positions.data[positions.longitude].values)) is not None:
         metadata.attributes.add(name=FIRST_LONGITUDE, numbers=[first])
+    if positions.descending_axes:
+        metadata.attributes.add(name=DESCENDING_AXES, text=" ".join(positions.descending_axes))
     for name in names:
         metadata.variables.add(name=name, attributes=_attributes(positions.data[name].attrs))
     if positions.schema.HasField("curvilinear"):

@@ -1,12 +1,13 @@
 """Failover over the listed nodes. Every request of the protocol is safe to repeat, at the same node or at another."""
 
+import os
 import random
 import threading
 import time
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
-from functools import partial
-from typing import TypeVar
+from functools import cache, partial
+from typing import Any, TypeVar
 
 from google.protobuf.message import Message
 
@@ -23,6 +24,7 @@ T = TypeVar("T")
 _NODES_OWN = {"NODE_UNREACHABLE", "OVERLOADED", "STALE_INGEST"}
 # A node that answers, but cannot reach the others, is likely cut off along with its whole site.
 _SITES_OWN = {"CATALOG_UNAVAILABLE", "TOO_FEW_COPIES", "DISK_FULL"}
+_NONE: Set[str] = frozenset()
 _HURRIED_HEDGE_SECONDS = 0.2
 # Those of about four clients. A lone client keeps to the node that it lists first.
 _CROWDED_CONNECTIONS = 8
@@ -107,11 +109,14 @@ class Federation:
 
         return self.attempt(ask, timeout)
 
-    def attempt(self, work: Callable[[Node], T], timeout: IdleTimeout, final: Container[str] = ()) -> T:
+    def attempt(
+        self, work: Callable[[Node], T], timeout: IdleTimeout, final: Container[str] = (), sites_own: Set[str] = _NONE
+    ) -> T:
         """Repeats the work at one node after another, for as long as its failures may be that node's own.
 
-        `final` has codes that, for this work, no other node would mend.
+        `final` has codes that, for this work, no other node would mend, and `sites_own` those that another site might.
         """
+        sites_own = _SITES_OWN | sites_own
         most_telling: Error | None = None
         may_have_written = False
         pardons, refusals = max(3, min(len(self.nodes), SAMPLE)), 0
@@ -129,7 +134,7 @@ class Federation:
                     # A refusal would say that nothing was changed.
                     doubt = "The change may or may not have been made: its reply was lost, and its repeat was refused."
                     raise Unavailable("CATALOG_UNAVAILABLE", f"{doubt} {error}") from None
-                if error.code in final or error.code not in _NODES_OWN | _SITES_OWN:
+                if error.code in final or error.code not in _NODES_OWN | sites_own:
                     raise
                 may_have_written |= error.may_have_written
                 if node and error.retry_after is not None:
@@ -142,7 +147,7 @@ class Federation:
                 # The time that a node wastes by freezing is not held against the others.
                 if node and error.code == "NODE_UNREACHABLE" and was_slow and (pardons := pardons - 1) >= 0:
                     timeout.progressed()
-                self._leave(node, error)
+                self._leave(node, error.code in sites_own)
                 if timeout.left() <= 0:
                     raise after_last_attempt(most_telling) from None
             time.sleep(_PAUSE_SECONDS)
@@ -157,6 +162,15 @@ class Federation:
         self._is_closed = True
         for node in self.nodes:
             node.close()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The pickle holds the token."""
+        return _unpickled, (
+            tuple(node.address for node in self.nodes),
+            self.trust.token,
+            self._timeout_seconds,
+            self.user,
+        )
 
     def _wait_out(self, refusal: Error, node: Node, timeout: IdleTimeout, seconds: float) -> None:
         """Raises the refusal if there is no time or budget to retry. The jitter keeps retries from coming together."""
@@ -195,11 +209,11 @@ class Federation:
         asked = _random.sample(others, min(len(others), _ALTERNATIVES_ASKED))
         return [other for other in prompt_answers(asked) if _is_sound(other) and other.pong.site == site]
 
-    def _leave(self, node: Node | None, error: Error) -> None:
+    def _leave(self, node: Node | None, with_its_site: bool) -> None:
         with self._choosing:
             if node and node is self._current:
                 self._current, self._first = None, self.nodes.index(node) + 1
-                self._avoided_site = node.pong.site if error.code in _SITES_OWN else self._avoided_site
+                self._avoided_site = node.pong.site if with_its_site else self._avoided_site
 
     def _choose(self) -> Node:
         with self._choosing:
@@ -235,6 +249,16 @@ class Federation:
             return max(passed_over, key=lambda node: (_is_sound(node), node.pong.ready))
         message = f"None of the {len(self.nodes)} nodes answers. {failures[0]} Check that the federation is running."
         raise next((e for e in failures if isinstance(e, Refused)), Unavailable("NODE_UNREACHABLE", message))
+
+
+def _unpickled(*arguments: Any) -> Federation:
+    """A process's tasks share their connections, which it must not take over from its parent."""
+    return _shared(os.getpid(), *arguments)
+
+
+@cache
+def _shared(_process: int, urls: tuple[str, ...], token: str, timeout_seconds: float, user: str) -> Federation:
+    return Federation(urls, token, timeout_seconds, user)
 
 
 def _crowding(node: Node) -> int:

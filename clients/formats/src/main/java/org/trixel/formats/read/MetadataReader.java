@@ -4,18 +4,21 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.cf.AxisOrder;
 import org.trixel.formats.read.cf.LongitudeLabels;
 import org.trixel.mesh.Distance;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.dataset.CentreBox;
 import org.trixel.model.dataset.DatasetMetadata;
 import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Variable;
 
 /** Gathers the {@link DatasetMetadata} of a sample file. Each instance serves one file. */
@@ -69,7 +72,28 @@ final class MetadataReader {
                 LongitudeLabels.first(array).ifPresent(first -> own.put("first_longitude", first));
             }
         }
+        if (source.schema().geometry() instanceof RectilinearGrid) {
+            List<String> descending = new ArrayList<>();
+            if (descends(source.cells().sources().latitude())) {
+                descending.add("lat");
+            }
+            if (descends(source.cells().sources().longitude())) {
+                descending.add("lon");
+            }
+            if (!descending.isEmpty()) {
+                own.put("descending_axes", String.join(" ", descending));
+            }
+        }
         return new DatasetMetadata(own, described, box.build(), spacing());
+    }
+
+    private boolean descends(String axis) throws IOException {
+        for (FileArray array : source.arrays().arrays()) {
+            if (array.path().equals(axis)) {
+                return AxisOrder.descends(array);
+            }
+        }
+        return false;
     }
 
     private static Map<String, Object> keptOf(ArrayAttributes attributes, int characters) {

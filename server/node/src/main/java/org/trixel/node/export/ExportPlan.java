@@ -29,6 +29,9 @@ import org.trixel.protocol.v1.ExportList;
 
 /** Which units and pieces have a dataset's cells in a window at a snapshot, from the catalog alone. */
 record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindow window) {
+    /** In one request. */
+    static final int MAX_GRANULES = 1024;
+
     private static final long MAX_PAGE_BYTES = 64 << 20;
 
     /** @param units the indexes of the wanted ones, among those of the batch's ingest */
@@ -109,7 +112,16 @@ record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindo
     }
 
     /** @param granules of a swath, those that are wanted */
-    Iterable<Source> sources(Set<String> granules) {
+    Iterable<Source> allSources(Set<String> granules) {
+        return Iterables.concat(Iterables.transform(pages(), page -> page.sources(granules)));
+    }
+
+    /** For a source that cannot be had: whether it may have a cell to give. */
+    boolean needs(Source source) {
+        return source.batch().mayShowCells(source.tile(), window.times(), snapshot);
+    }
+
+    private Iterable<Source> sources(Set<String> granules) {
         return Iterables.concat(Iterables.transform(batches(), batch -> sourcesIn(batch, granules)));
     }
 

@@ -39,6 +39,7 @@ final class CallLimits {
             entry(PeersGrpc.getPassOnHeldMethod(), Duration.ofMinutes(10)),
             entry(PeersGrpc.getExtractMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getReadExcerptsMethod(), Duration.ofSeconds(30)),
+            entry(PeersGrpc.getPickCellsMethod(), Duration.ofSeconds(30)),
             entry(PeersGrpc.getReadStageMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getBuildCompactedMethod(), Duration.ofMinutes(5)),
             entry(PeersGrpc.getBackfillMethod(), Duration.ofMinutes(10)));

@@ -1,0 +1,118 @@
+"""The calls that read one dataset's cells at one snapshot. The nodes take them for the parts of one export."""
+
+import threading
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Self, TypeVar
+
+import numpy as np
+from google.protobuf.message import Message
+
+from trixel.catalog import Catalog, Description
+from trixel.query.area import HALF_TURN, POLE
+from trixel.result.header import Values
+from trixel.rpc.failover import Federation, IdleTimeout
+from trixel.rpc.node import Node, Reply
+from trixel.v1.cells_pb2 import CellRows, CellSelectionProto, CellsRequest, CellValues, RowsRequest
+from trixel.v1.export_pb2 import ExportList, ExportListRequest, ExportWindow
+
+T = TypeVar("T")
+ALWAYS = (-(2**60), 2**60)
+WORLD = (-POLE, POLE, -HALF_TURN, HALF_TURN)
+
+_REQUESTS_OF_A_READ = 4
+# Dask's threads would otherwise crowd a node with many times as many.
+_requests_of_process = threading.BoundedSemaphore(2 * _REQUESTS_OF_A_READ)
+
+
+def window_of(times: Sequence[int] = ALWAYS, region: Sequence[int] = WORLD) -> ExportWindow:
+    """The end is excluded, and so are the north and the east edge."""
+    (start, end), (south, north, west, east) = map(int, times), map(int, region)
+    return ExportWindow(times={"start": start, "end": end}, south=south, north=north, west=west, east=east)
+
+
+def concurrently(work: Callable[[T], None], parts: Iterable[T]) -> None:
+    """The first failure, or Ctrl-C, drops the parts that have not begun."""
+    if len(parts := list(parts)) == 1:
+        return work(parts[0])
+    pool = ThreadPoolExecutor(_REQUESTS_OF_A_READ, "trixel-cells")
+    try:
+        list(pool.map(work, parts))
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
+
+
+@dataclass(frozen=True)
+class Export:
+    """Its first call has the nodes keep the snapshot, as for a job. Thread-safe, and it pickles."""
+
+    federation: Federation
+    dataset: str
+    generation: int
+    snapshot: str
+    id: str
+
+    @classmethod
+    def of(cls, catalog: Catalog, description: Description) -> Self:
+        assert catalog.snapshot is not None
+        parts = description.name, description.message.dataset.generation, catalog.snapshot
+        return cls(catalog.federation, *parts, _id_for(catalog.federation.trust.token, *parts))
+
+    def begin(self) -> None:
+        self._call("ReadCells", self._cells_request(window_of(), None, 0), CellValues)
+
+    def values(self, window: ExportWindow, selection: CellSelectionProto, planned: int) -> Values:
+        """`planned` is the number of values in all the requests of this read."""
+        replies = self._call("ReadCells", self._cells_request(window, selection, planned), CellValues)
+        return np.concatenate([np.frombuffer(each.values, "<f4" if each.are_narrow else "<f8") for each in replies])
+
+    def rows(self, window: ExportWindow, layers: Sequence[int], granules: Sequence[str]) -> list[CellRows]:
+        def request(millis: int) -> RowsRequest:
+            export = self._request(window, millis)
+            return RowsRequest(export=export, generation=self.generation, layers=layers, granules=granules)
+
+        return self._call("ReadRows", request, CellRows)
+
+    def units(self, window: ExportWindow) -> Iterator[ExportList.Unit]:
+        rest = ExportWindow()
+        rest.CopyFrom(window)
+        while True:
+            (page,) = self._call("ListExport", lambda millis: self._request(rest, millis), ExportList)
+            yield from page.units
+            if not page.HasField("next"):
+                return
+            rest.times.start = page.next
+
+    def _request(self, window: ExportWindow, millis: int) -> ExportListRequest:
+        return ExportListRequest(
+            id=self.id, dataset=self.dataset, snapshot=self.snapshot, window=window, timeout_millis=millis
+        )
+
+    def _cells_request(
+        self, window: ExportWindow, selection: CellSelectionProto | None, planned: int
+    ) -> Callable[[int], CellsRequest]:
+        return lambda millis: CellsRequest(
+            export=self._request(window, millis),
+            generation=self.generation,
+            selection=selection,
+            planned_values=planned,
+        )
+
+    def _call(self, method: str, request: Callable[[int], Message], reply: type[Reply]) -> list[Reply]:
+        def ask(node: Node) -> list[Reply]:
+            replies: list[Reply] = []
+            node.stream(method, request(timeout.millis_for_try(node)), reply, replies.append)
+            return replies
+
+        with _requests_of_process:
+            timeout = IdleTimeout(self.federation.timeout_seconds)
+            return self.federation.attempt(ask, timeout, sites_own={"DATA_UNAVAILABLE"})
+
+
+@lru_cache(1024)
+def _id_for(*_: object) -> str:
+    """Each new id costs an entry in the catalog's log, so a dataset that is opened again keeps its own."""
+    return str(uuid.uuid4())
