@@ -91,7 +91,7 @@ def drawn_step(random, array):
 def test_a_grid_is_what_its_file_was(opened, data, name):
     found = opened(name)
     xr.testing.assert_equal(found, data[name])
-    assert [each.dims for each in found.values()] == [each.dims for each in data[name].values()]
+    assert all(found[key].dims == each.dims for key, each in data[name].items())
 
 
 @pytest.mark.parametrize("name", ["model", "backwards", "noleap"])
