@@ -40,3 +40,25 @@ In `SlownessJudgeTest` a node that wavers about the threshold changes once in an
 
 A stopping node tells its site, refuses clients' new jobs, hands the catalog's lead to a sound voter of its own site, and waits until it has no job's call, for 2 s at most.
 It does not close its port first, as gRPC's graceful shutdown does: its callers' pings would fail, and they would give up the very calls that it is finishing.
+
+## What it did not replace
+
+The aim was to replace six judges of health. On reading, four of them answer other questions, and need evidence at first hand.
+
+| | its question | |
+|---|---|---|
+| `WarmUpNotices`, and the avoided nodes of `OutstandingRequests` | Whom to ask last | Deleted. |
+| `FailureDetector`, `Detours` | Do I have a route to it? | Kept. The table feeds the first. |
+| `Witnesses` | Is this copy alive now, so that an acknowledgement may rest on it? | Kept. A shared or older verdict could lose data. |
+| `AbsenceMonitor` | Has it been down for an hour? | Kept. It already goes by `FailureDetector`. |
+| `LocalHealth` | Am I the slow one? | Kept. Clients and Raft use it too. |
+
+The thresholds of 20 nodes in `GrpcNetwork` are gone: every site pings over the calls' socket, and bounds its long shots. `SparedVoters` goes by the voters' share of a site.
+That of 256 nodes stays, since it is about the network, and would make every small federation wait 7.5 s for a node that it has not heard lately.
+
+## Two tests that the change exposed
+
+- `test_work_moves_to_the_site_peer_and_then_to_another_site` got no retried task. Its first job used to last until the frozen node was suspect. Now it ends sooner, and the pings of that node's neighbours found the next three deaths before any job did. The test now waits for the suspicion.
+- The simulation's census failed with "no false start". One time in five its dice pinned the job to an old version, and any change of schedule throws them anew. It now reads the newest.
+
+An independent reading found both as strict as before.
