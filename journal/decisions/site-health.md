@@ -59,6 +59,7 @@ That of 256 nodes stays, since it is about the network, and would make every sma
 ## Two tests that the change exposed
 
 - `test_work_moves_to_the_site_peer_and_then_to_another_site` got no retried task. Its first job used to last until the frozen node was suspect. Now it ends sooner, and the pings of that node's neighbours found the next three deaths before any job did. The test now waits for the suspicion.
+  Under a heavy load it then failed at its first job: the command took seconds to start, and a background call had told the site meanwhile. A client that is already connected now runs the job at once.
 - The simulation's census failed with "no false start". One time in five its dice pinned the job to an old version, and any change of schedule throws them anew. It now reads the newest.
 
-An independent reading found both as strict as before.
+An independent reading found the wait and the census as strict as before.

@@ -3,32 +3,60 @@
 import contextlib
 import os
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from harness.cluster import eventually
+from harness.protocol import modules
 from harness.weather import MAIN_JOB, Weather
 from harness.web import Metrics
+
+modules()
+
+import trixel as tx  # noqa: E402
+from trixel.rpc.fetch import Download  # noqa: E402
+
+
+@contextlib.contextmanager
+def ready_to_run(federation, job, node):
+    """Gives what runs the job at once, checks it, and returns its report.
+
+    A command takes seconds to start. By then any node's own calls may have met the fault, and told the whole site.
+    """
+    cluster = federation.cluster
+    federation.check(job, node=node)
+    with tx.connect(cluster.node(node)["url"], cluster.env()["TRIXEL_TOKEN"]) as store:
+        query = store.query(job)
+        expected = query.compute()
+
+        def run():
+            with mock.patch.object(Download, "run", autospec=True, side_effect=Download.run) as downloads:
+                xr.testing.assert_equal(query.compute(), expected)
+            federation.check(job, node=node)
+            return downloads.call_args.args[0].report()
+
+        yield run
 
 
 def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weather):
     cluster = federation.cluster
     entry, *others = cluster.names(cluster.sites()[0])
-    federation.check(MAIN_JOB, node=entry)
+    with ready_to_run(federation, MAIN_JOB, entry) as run:
+        cluster.freeze(others[0])
+        report = run()
+        assert report["retried_tasks"] > 0
+        assert not any(report["bytes"]["cross_site"].values())
 
-    cluster.freeze(others[0])
-    report = federation.check(MAIN_JOB, node=entry)
-    assert report["retried_tasks"] > 0
-    assert not any(report["bytes"]["cross_site"].values())
-
-    # Until it gives up on that node, the coordinator pings its neighbours. The next losses must be met by its work.
-    log = cluster.folder / "logs" / f"{entry}.log"
-    eventually(lambda: f"Node {others[0]} does not answer" in log.read_text(), "the frozen node is suspect")
-    cluster.kill(*others[1:])
-    report = federation.check(MAIN_JOB, node=entry)
-    assert report["retried_tasks"] > 0
-    assert report["bytes"]["cross_site"]["partial"] > 0
+        # Until it gives up on that node, the coordinator pings its neighbours. Its work must meet the next losses.
+        log = cluster.folder / "logs" / f"{entry}.log"
+        eventually(lambda: f"Node {others[0]} does not answer" in log.read_text(), "the frozen node is suspect")
+        cluster.kill(*others[1:])
+        report = run()
+        assert report["retried_tasks"] > 0
+        assert report["bytes"]["cross_site"]["partial"] > 0
 
     cluster.freeze(entry)
     federation.check(MAIN_JOB)
@@ -44,15 +72,15 @@ def test_no_job_asks_for_the_counts_of_a_frozen_holder_and_a_stopping_leader_han
     leader = next(node["name"] for node in cluster.status()["nodes"] if node["leader"])
     twin, frozen = (name for name in cluster.names() if name != leader)
     job = MAIN_JOB | {"reuse": False}
-    federation.check(job, node=leader)
 
     def reports():
         return Metrics(cluster, twin).total("trixel_calls_total", method="ReportTraffic")
 
-    before = reports()
-    cluster.freeze(frozen)
-    assert federation.check(job, node=leader)["retried_tasks"] > 0
-    assert reports() == before
+    with ready_to_run(federation, job, leader) as run:
+        before = reports()
+        cluster.freeze(frozen)
+        assert run()["retried_tasks"] > 0
+        assert reports() == before
 
     cluster.thaw(frozen)
     cluster.await_full_replication()
