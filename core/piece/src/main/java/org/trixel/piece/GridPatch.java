@@ -1,6 +1,7 @@
 package org.trixel.piece;
 
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.piece.rows.RowSource;
 
 /**
  * A {@link Patch} of a {@link RectilinearGrid}: the cells that a tile has in one rectangle of {@link #ROWS} by
@@ -23,4 +24,13 @@ public non-sealed interface GridPatch extends Patch {
 
     /** The time of each step. Patches of one piece share this array if they can, and the caller must not change it. */
     long[] stepTimes();
+
+    /**
+     * Reads a layer for a scan by rows, and verifies its checksum. The source is valid until the buffer's next use.
+     *
+     * @param steps a bit for each of the patch's steps that is wanted; -1 for all
+     */
+    default RowSource rows(int layer, int steps, RowBuffer buffer) {
+        return buffer.encode(this, layer, steps);
+    }
 }

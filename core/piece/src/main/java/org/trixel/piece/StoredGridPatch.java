@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
+import org.trixel.piece.rows.RowSource;
+import org.trixel.piece.rows.Slots;
 
 /** A {@link GridPatch} of an open {@link Piece}. Its cells' positions come from the axes of the dataset's grid. */
 final class StoredGridPatch extends StoredPatch implements GridPatch {
@@ -72,6 +74,16 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
     @Override
     public long time(int step, int cell) {
         return steps.stepTimes()[step];
+    }
+
+    @Override
+    public RowSource rows(int layer, int wanted, RowBuffer buffer) {
+        readLayer(layer, buffer.block());
+        int visible = 0;
+        for (int frame : steps.frames()) {
+            visible |= 1 << frame;
+        }
+        return buffer.open(new Slots(steps.frameCount(), visible), wanted, shape.cells());
     }
 
     private int place(int cell) {

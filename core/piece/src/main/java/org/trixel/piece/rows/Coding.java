@@ -11,10 +11,12 @@ import org.trixel.model.cells.Packing;
  * @param packing {@link Packing#NONE} itself if there is none. Its scale may be negative.
  * @param least no code of a cell that is not +0 is lower, and none is above {@code greatest}. Cells need not have these
  *     codes, but both give finite numbers.
+ * @param gap for floats of both signs: no such code has a {@code code ^ code >> 31}, the bits of its magnitude, below this
  * @param zero the code of a cell that is +0, if there is any. It may lie outside the bounds, and is 0 unless there is a
  *     packing or an origin.
  */
-public record Coding(int slots, Kind kind, double step, double origin, Packing packing, int least, int greatest, int zero) {
+public record Coding(
+        int slots, Kind kind, double step, double origin, Packing packing, int least, int greatest, int gap, int zero) {
     public enum Kind {
         /** The code itself. */
         WHOLE,
@@ -27,6 +29,11 @@ public record Coding(int slots, Kind kind, double step, double origin, Packing p
 
         /** The float64 likewise, of whose code the sheet has the high half, as have the bounds, and the low apart. */
         DOUBLE
+    }
+
+    /** For whole numbers that are not packed. */
+    public static Coding whole(int slots, int least, int greatest) {
+        return new Coding(slots, Kind.WHOLE, 1, 0, Packing.NONE, least, greatest, 0, 0);
     }
 
     /** Turns a float's bits into a code that rises with it, and back. */
@@ -49,6 +56,16 @@ public record Coding(int slots, Kind kind, double step, double origin, Packing p
             case STEPPED -> (float) (code * step + origin);
             case FLOAT -> Float.intBitsToFloat(flip(code));
             case DOUBLE -> Double.longBitsToDouble(flip((long) code << Integer.SIZE | Integer.toUnsignedLong(low)));
+        };
+    }
+
+    /** The code whose number is nearest, in the high half, and the low half of a {@link Kind#DOUBLE}. */
+    public long nearestCode(double number) {
+        return switch (kind) {
+            case WHOLE -> (long) (int) Math.rint(number) << Integer.SIZE;
+            case STEPPED -> (long) (int) Math.rint((number - origin) / step) << Integer.SIZE;
+            case FLOAT -> (long) flip(Float.floatToRawIntBits((float) number)) << Integer.SIZE;
+            case DOUBLE -> flip(Double.doubleToRawLongBits(number));
         };
     }
 

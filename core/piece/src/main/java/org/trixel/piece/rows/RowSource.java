@@ -9,6 +9,8 @@ import java.util.List;
  * <p>A <i>word</i> has a bit for each slot. A <i>strip</i> is 16 columns of a line. The patch takes 64 columns of the
  * caller's arrays, so the patches of a band can share them, each with a source of its own.
  *
+ * <p>A source is opened for some of the patch's steps. The slots of the others are never valid, and are in no coding.
+ *
  * <p>Any method may throw {@link org.trixel.model.error.ErrorCode#CORRUPT_DATA}.
  */
 public interface RowSource {
@@ -20,7 +22,7 @@ public interface RowSource {
      */
     List<Coding> codings();
 
-    /** False only if every cell of the patch has a value at every step. */
+    /** False only if every cell of the patch has a value at every step that it was opened for. */
     boolean mayHaveMissing();
 
     /** Whether every value is a whole number from 0 to 15, and {@link #select} may be called. */
@@ -31,13 +33,12 @@ public interface RowSource {
      * patch's part of the sheet, since a line may be predicted from the one before.
      *
      * @param column where the patch's first column is in the sheet and the other arrays: a multiple of 64
-     * @param wanted a word of the slots that {@link #decode} may be asked for
      */
-    void start(Sheet sheet, int column, int wanted);
+    void start(Sheet sheet, int column);
 
     /**
      * Moves on to any later line, and sets each of the patch's 64 columns in {@code valid} to a word of the slots at
-     * which the patch has that cell, with a value. Slots of hidden steps, and those that are not wanted, may be set.
+     * which the patch has that cell, with a value.
      */
     void moveTo(int line, int[] valid);
 

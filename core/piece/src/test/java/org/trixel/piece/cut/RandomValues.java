@@ -1,5 +1,6 @@
 package org.trixel.piece.cut;
 
+import java.util.List;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
@@ -32,7 +33,22 @@ public final class RandomValues {
     private RandomValues() {}
 
     public static LayerValues of(Random random, int count) {
-        DoubleSupplier next = kind(random);
+        return of(random, count, kind(random));
+    }
+
+    /** The steps of a field. As a rule they are of one kind and packing, and some have few values. */
+    public static List<LayerValues> steps(Random random, int steps, int count) {
+        long seed = random.nextLong();
+        DoubleSupplier usual = kind(random);
+        int others = random.nextInt(3) * random.nextInt(3);
+        return IntStream.range(0, steps)
+                .mapToObj(_ -> random.nextInt(8) < others
+                        ? of(random, count)
+                        : of(new Random(seed), count, random.nextInt(8) < others ? () -> 2 : usual))
+                .toList();
+    }
+
+    private static LayerValues of(Random random, int count, DoubleSupplier next) {
         double zeros = new double[] {0, 0, 0.5, 0.87, 1}[random.nextInt(5)];
         double missing = new double[] {0, 0, 0.01, 0.5, 1}[random.nextInt(5)];
         int runLength = random.nextBoolean() ? 1 : 150;

@@ -97,6 +97,10 @@ public final class FrameReader {
         return requireNonNull(bitmaps.planes()).maxClass();
     }
 
+    long[] plane(int bit) {
+        return requireNonNull(bitmaps.planes()).plane(bit);
+    }
+
     /** How many of those bytes come before the header of its {@link #codes}. It must not have planes. */
     int lengthBeforeCodes() {
         return valuesStart - starts[current] + (packing() == null ? 0 : 2 * Double.BYTES);
@@ -182,6 +186,11 @@ public final class FrameReader {
 
     public boolean hasNonZeros() {
         return bitmaps.hasNonZeros();
+    }
+
+    /** Whether some cell is in neither bitmap. */
+    boolean hasZeros() {
+        return !hasOnlyNonZeros() && nonZeroCount() + (hasMissing() ? BitStreams.count(missing()) : 0) < cells.count();
     }
 
     public boolean hasOnlyNonZeros() {
