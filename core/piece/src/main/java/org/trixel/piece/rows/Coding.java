@@ -11,7 +11,8 @@ import org.trixel.model.cells.Packing;
  * @param packing {@link Packing#NONE} itself if there is none. Its scale may be negative.
  * @param least no code of a cell that is not +0 is lower, and none is above {@code greatest}. Cells need not have these
  *     codes, but both give finite numbers.
- * @param gap for floats of both signs: no such code has a {@code code ^ code >> 31}, the bits of its magnitude, below this
+ * @param gap for floats and doubles: unless its number is a zero, no code has a {@code code ^ code >> 31}, the bits of its
+ *     magnitude, below this
  * @param zero the code of a cell that is +0, if there is any. It may lie outside the bounds, and is 0 unless there is a
  *     packing or an origin.
  */

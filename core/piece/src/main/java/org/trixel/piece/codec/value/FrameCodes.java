@@ -1,13 +1,11 @@
 package org.trixel.piece.codec.value;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
-import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.bitmap.BitPlanes;
+import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.rows.Coding;
 import org.trixel.piece.rows.Coding.Kind;
@@ -17,7 +15,10 @@ import org.trixel.piece.rows.Slots;
 /**
  * Gives the frames of a block one {@link Coding} for each packing, and decodes them so, for {@link FrameRows}. Each frame
  * took the first coding that fitted it, so one with few values may have a narrower coding than its field. Such a frame is
- * coded again here. The others are read where they lie.
+ * coded again here.
+ *
+ * <p>A <i>dense</i> frame has a code for every cell, and is unpacked a row at a time from where it lies. The others go
+ * through a {@link CodeStream}.
  */
 final class FrameCodes {
     private static final int MAX_FLOAT = Float.floatToRawIntBits(Float.MAX_VALUE);
@@ -25,49 +26,73 @@ final class FrameCodes {
     private final PackedCodes[] stored = new PackedCodes[Slots.MAX];
     private final ValueCoding[] storedAs = new ValueCoding[Slots.MAX];
     private final Packing[] packings = new Packing[Slots.MAX];
-    private final SlotCodes codes = new SlotCodes();
-    private final SlotCodes lows = new SlotCodes(codes);
+    private final int[] counts = new int[Slots.MAX];
+    private final int[] streamStarts = new int[Slots.MAX];
+    private final int[] layouts = new int[Slots.MAX * LineLoops.LAYOUT];
+    private final CodeStream stream = new CodeStream();
 
-    /** For each step that was coded again: the codes, and then their low halves. */
-    private final byte[][] recoded = new byte[Slots.MAX][0];
+    /** For each row, the rank that a cell in its first column would have if the row's run began there. */
+    private final int[] origins = new int[BitStreams.WORDS];
 
-    private final int[] some = new int[Long.SIZE / Sheet.LANES];
+    private List<Coding> codings = List.of();
     private double[] numbers = {};
+    private byte[] bytes = {};
+    private long[] cells = {};
     private Slots slots = Slots.of(1);
+
+    /** Whether the cells of each row are one run. */
+    private boolean hasRuns;
+
+    /** A strip is loaded from its first column on, which may be so many codes before a frame's first. */
+    private int lead;
 
     // Each has a bit for a step.
     private int steps;
     private int withZeros;
     private int inPlanes;
-
-    // Words of the slots whose codes have the sign last, and of those with low halves.
     private int signLast;
-    private int wide;
+    private int toUnpack;
 
     private int classBits;
     private int least;
     private int greatest;
     private int gap;
 
-    void clear(Slots slots) {
+    void clear(Slots slots, FrameReader frames) {
         this.slots = slots;
-        steps = withZeros = inPlanes = signLast = wide = classBits = 0;
+        bytes = frames.bytes();
+        cells = frames.cells().words();
+        steps = withZeros = inPlanes = signLast = toUnpack = classBits = 0;
+        stream.clear();
+        hasRuns = true;
+        lead = 0;
+        for (int row = 0, rank = 0; row < origins.length; rank += Long.bitCount(cells[row++])) {
+            origins[row] = rank - Long.numberOfTrailingZeros(cells[row]);
+            lead = Math.max(lead, Long.numberOfTrailingZeros(cells[row]) % Sheet.LANES - rank);
+            hasRuns &= ((cells[row] | cells[row] - 1) + 1 & cells[row]) == 0;
+        }
     }
 
     void add(int step, FrameReader frame) {
         PackedCodes packed = frame.codes();
-        if (frame.nonZeroCount() == 0) {
+        counts[step] = frame.nonZeroCount();
+        if (counts[step] == 0) {
             return;
         }
         stored[step] = packed;
         storedAs[step] = frame.coding();
         packings[step] = frame.packingOrNone();
-        codes.putCells(step, slots.steps(), frame.nonZero());
         steps |= 1 << step;
         withZeros |= (frame.packing() != null && frame.hasZeros() ? 1 : 0) << step;
         inPlanes |= (frame.hasPlanes() ? 1 : 0) << step;
         boolean mayBeClasses = storedAs[step] == ValueCoding.INTEGER && frame.packing() == null && packed.areClasses();
         classBits |= mayBeClasses ? (int) packed.codeOf(packed.largest()) : BitPlanes.CLASSES;
+        if (!hasRuns
+                || !frame.hasOnlyNonZeros()
+                || packed.width() > CodeUnpacker.MAX_NARROW_WIDTH
+                || packed.start() * Byte.SIZE < lead * packed.width()) {
+            streamStarts[step] = stream.add(step, slots.steps(), frame.nonZero());
+        }
     }
 
     /** The steps that have codes. */
@@ -81,12 +106,11 @@ final class FrameCodes {
     }
 
     int bytesHeld() {
-        int bytes = codes.cells.length * (Long.BYTES + Integer.BYTES) + numbers.length * Double.BYTES;
-        return bytes + Arrays.stream(recoded).mapToInt(each -> each.length).sum();
+        return stream.bytesHeld() + numbers.length * Double.BYTES;
     }
 
     List<Coding> settle(FrameReader frames) {
-        List<Coding> codings = new ArrayList<>(1);
+        codings = new ArrayList<>(1);
         for (int left = steps; left != 0; ) {
             Packing packing = packings[Integer.numberOfTrailingZeros(left)];
             int alike = 0;
@@ -129,20 +153,18 @@ final class FrameCodes {
         }
         least = gap = Integer.MAX_VALUE;
         greatest = Integer.MIN_VALUE;
-        signLast &= ~word;
         int zeroCode = (int) (zero >> Integer.SIZE);
         for (int left = alike; left != 0; left &= left - 1) {
             int step = Integer.numberOfTrailingZeros(left);
-            boolean isInPlace = storedAs[step] == target && (inPlanes >>> step & 1) == 0 && takeInPlace(step, zeroCode);
-            if (!isInPlace && !recode(step, form, zeroCode, frames.at(step))) {
+            boolean isInPlace = storedAs[step] == target && (inPlanes >>> step & 1) == 0 && takeInPlace(step, frames);
+            if (!isInPlace && !recode(step, form, frames.at(step))) {
                 return null;
             }
         }
-        wide |= target == ValueCoding.FLOAT64 ? word : 0;
         return new Coding(word, form.kind(), form.step(), 0, packing, least, greatest, gap, zeroCode);
     }
 
-    private boolean takeInPlace(int step, int zero) {
+    private boolean takeInPlace(int step, FrameReader frames) {
         PackedCodes packed = stored[step];
         if (storedAs[step] == ValueCoding.FLOAT64 || packed.width() + packed.shift() > Integer.SIZE) {
             return false;
@@ -154,7 +176,7 @@ final class FrameCodes {
                 return false;
             }
             include((int) base, (int) top, 0);
-            codes.putCodes(step, slots, packed, (int) base, packed.shift(), zero);
+            setLayout(step, (int) base, packed.shift());
             return true;
         }
         // Such a code is a float's magnitude and then its sign, which is the zigzag form of the code that rises.
@@ -162,43 +184,59 @@ final class FrameCodes {
         int high = Math.clamp(top >> 1, 0, MAX_FLOAT);
         boolean hasBothSigns = packed.shift() == 0 && !packed.areAllEqual();
         if (!hasBothSigns && (base & 1) == 0) {
-            include(low, high, low);
-            codes.putCodes(step, slots, packed, low, Math.max(0, packed.shift() - 1), zero);
+            include(low, high, low == 0 ? leastMagnitude(step) : low);
+            setLayout(step, low, Math.max(0, packed.shift() - 1));
         } else {
-            include(~high, hasBothSigns ? high : ~low, low);
-            codes.putCodes(step, slots, packed, (int) base, packed.shift(), zero << 1 ^ zero >> 31);
-            signLast |= slots.ofSteps(1 << step);
+            include(~high, hasBothSigns ? high : ~low, low == 0 ? leastMagnitude(step) : low);
+            addToStream(step, frames);
+            setLayout(step, (int) base, packed.shift());
+            signLast |= 1 << step;
         }
         return true;
     }
 
-    private boolean recode(int step, Coding form, int zero, FrameReader frame) {
-        int count = frame.nonZeroCount();
+    /** Of a frame of floats, apart from its zeros. */
+    private int leastMagnitude(int step) {
+        int below = Integer.MAX_VALUE - 1;
+        for (int rank = 0; rank < counts[step]; rank++) {
+            below = Math.min(below, ((int) stored[step].get(rank) >>> 1) - 1 & Integer.MAX_VALUE);
+        }
+        return below + 1;
+    }
+
+    private void setLayout(int step, int base, int shift) {
+        LineLoops.setLayout(layouts, step, stored[step].start(), stored[step].width(), shift, base);
+        toUnpack |= stream.cells.steps() & 1 << step;
+    }
+
+    private void addToStream(int step, FrameReader frames) {
+        if ((stream.cells.steps() >>> step & 1) == 0) {
+            streamStarts[step] = stream.add(step, slots.steps(), frames.at(step).nonZero());
+        }
+    }
+
+    private boolean recode(int step, Coding form, FrameReader frame) {
         if (numbers.length == 0) {
             numbers = new double[CellMask.MAX_CELLS];
         }
         if (form.isPacked()) {
-            frame.coding().decode(frame.codes(), count, numbers);
+            frame.coding().decode(frame.codes(), counts[step], numbers);
         } else {
             frame.nonZeros(numbers);
         }
-        int half = count * Integer.BYTES;
-        if (recoded[step].length < 2 * half + BlockBuffer.SPARE_BYTES) {
-            recoded[step] = new byte[2 * half + BlockBuffer.SPARE_BYTES];
-        }
-        byte[] out = recoded[step];
-        for (int rank = 0; rank < count; rank++) {
+        addToStream(step, frame);
+        toUnpack &= ~(1 << step);
+        for (int rank = 0, at = streamStarts[step]; rank < counts[step]; rank++, at++) {
             long both = form.nearestCode(numbers[rank]);
             int code = (int) (both >> Integer.SIZE);
-            if (form.kind() != Kind.DOUBLE && Double.compare(form.number(code, 0), numbers[rank]) != 0) {
+            if (form.kind() == Kind.DOUBLE) {
+                stream.lows()[at] = (int) both;
+            } else if (Double.compare(form.number(code, 0), numbers[rank]) != 0) {
                 return false;
             }
-            include(code, code, code ^ code >> 31);
-            LittleEndian.putInt(out, rank * Integer.BYTES, code);
-            LittleEndian.putInt(out, half + rank * Integer.BYTES, (int) both);
+            include(code, code, numbers[rank] == 0 ? Integer.MAX_VALUE : code ^ code >> 31);
+            stream.codes[at] = code;
         }
-        codes.putCodes(step, slots, new PackedCodes(out, 0, 0, 0, Integer.SIZE, 0), 0, 0, zero);
-        lows.putCodes(step, slots, new PackedCodes(out, half, 0, 0, Integer.SIZE, 0), 0, 0, 0);
         return true;
     }
 
@@ -210,15 +248,45 @@ final class FrameCodes {
 
     /** As {@link org.trixel.piece.rows.RowSource#decode}, for the four strips from {@code first} on. */
     void decode(int line, LineLoops loops, int[] live, Sheet sheet, int first) {
-        int at = line * slots.count();
-        int full = loops.narrow(codes.cells, at, live, first);
-        loops.unpack(codes, at, full, live, first, sheet.codes(), first * Sheet.STRIP);
-        if (signLast != 0) {
-            loops.unzigzag(signLast, live, first, sheet.codes());
+        for (; toUnpack != 0; toUnpack &= toUnpack - 1) {
+            int step = Integer.numberOfTrailingZeros(toUnpack);
+            loops.unpack(bytes, layouts, step, signLast >>> step & 1, counts[step], stream.codes, streamStarts[step]);
         }
-        if (wide != 0) {
-            Arrays.setAll(some, strip -> live[first + strip] & wide);
-            loops.unpack(lows, at, full, some, 0, sheet.lows(), first * Sheet.STRIP);
+        int streamed = stream.cells.steps();
+        if (streamed != steps) {
+            decodeDense(line, loops, steps & ~streamed, live, sheet.codes(), first);
+        }
+        if (streamed != 0) {
+            decodeStream(line * slots.count(), loops, slots.ofSteps(streamed), live, sheet, first);
+        }
+    }
+
+    private void decodeDense(int line, LineLoops loops, int dense, int[] live, int[] sheet, int first) {
+        int asked = live[first] | live[first + 1] | live[first + 2] | live[first + 3];
+        for (int row = line * slots.fold(), slot = 0; slot < slots.count(); row++, slot += slots.steps()) {
+            int some = asked >>> slot & dense;
+            if (some != 0 && cells[row] != 0) {
+                loops.unpackRun(
+                        bytes,
+                        layouts,
+                        some,
+                        cells[row],
+                        origins[row],
+                        sheet,
+                        first * Sheet.STRIP + slot * Sheet.LANES);
+            }
+        }
+    }
+
+    private void decodeStream(int at, LineLoops loops, int streamed, int[] live, Sheet sheet, int first) {
+        loops.narrow(stream.cells.rows(), at, ~streamed, live, first);
+        for (int index = 0; index < codings.size(); index++) {
+            Coding coding = codings.get(index);
+            int some = coding.slots() & streamed;
+            loops.place(stream, stream.codes, at, some, coding.zero(), live, first, sheet.codes());
+            if (coding.kind() == Kind.DOUBLE) {
+                loops.place(stream, stream.lows(), at, some, 0, live, first, sheet.lows());
+            }
         }
     }
 }

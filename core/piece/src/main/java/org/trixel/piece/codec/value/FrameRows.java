@@ -1,5 +1,6 @@
 package org.trixel.piece.codec.value;
 
+import java.util.Arrays;
 import java.util.List;
 import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
@@ -22,6 +23,8 @@ public final class FrameRows implements RowSource {
     /** The line's words of each plane, or of its missing cells. */
     private final int[] words = new int[BitPlanes.MAX_PLANES * Long.SIZE];
 
+    private final long[][] planeRows = new long[BitPlanes.MAX_PLANES][];
+    private final long[] scratch = new long[Slots.MAX];
     private final long[] byRank = new long[BitStreams.WORDS];
     private final long[] plane = new long[BitStreams.WORDS];
 
@@ -47,23 +50,23 @@ public final class FrameRows implements RowSource {
         this.slots = slots;
         cells = frames.cells().words();
         wanted = slots.ofSteps(steps);
-        missing.clear(slots);
+        missing.clear();
         for (LineBitmaps each : planes) {
-            each.clear(slots);
+            each.clear();
         }
-        codes.clear(slots);
+        codes.clear(slots, frames);
         int inPlanes = 0;
         int classes = 0;
         for (int left = steps; left != 0; left &= left - 1) {
             int step = Integer.numberOfTrailingZeros(left);
             if (frames.at(step).hasMissing()) {
-                missing.put(step, frames.missing());
+                missing.put(step, slots.steps(), frames.missing());
             }
             if (frames.hasPlanes()) {
                 inPlanes |= 1 << step;
                 classes |= frames.maxClass();
                 for (int bit = 0; frames.maxClass() >> bit != 0; bit++) {
-                    planes[bit].put(step, frames.plane(bit));
+                    planes[bit].put(step, slots.steps(), frames.plane(bit));
                 }
             } else if (frames.hasNonZeros()) {
                 codes.add(step, frames);
@@ -71,21 +74,29 @@ public final class FrameRows implements RowSource {
         }
         classes |= codes.classBits();
         hasClasses = classes >= 0 && classes < BitPlanes.CLASSES;
-        codings = hasClasses ? openClasses(frames, inPlanes, classes) : openCodes(frames, inPlanes);
+        codings = hasClasses ? openClasses(frames, steps, inPlanes, classes) : openCodes(frames, inPlanes);
         coded = slots.ofSteps(codes.steps() | inPlanes);
         return this;
     }
 
     /** Frames of classes are stored as codes where that is shorter. Those are turned into planes too. */
-    private List<Coding> openClasses(FrameReader frames, int inPlanes, int classes) {
-        planeCount = Integer.SIZE - Integer.numberOfLeadingZeros(classes);
+    private List<Coding> openClasses(FrameReader frames, int steps, int inPlanes, int classes) {
+        planeCount = Integer.SIZE - Integer.numberOfLeadingZeros(classes | 1);
         for (int left = codes.steps(); left != 0; left &= left - 1) {
             int step = Integer.numberOfTrailingZeros(left);
             for (int bit = 0; bit < planeCount; bit++) {
                 frames.at(step).codes().findPlane(bit, frames.nonZeroCount(), byRank);
                 BitStreams.deposit(byRank, frames.nonZero(), plane);
-                planes[bit].put(step, plane);
+                planes[bit].put(step, slots.steps(), plane);
             }
+        }
+        // Steps with fewer planes than others, or none, have empty ones.
+        Arrays.fill(plane, 0);
+        for (int bit = 0; bit < planeCount; bit++) {
+            for (int left = steps & ~planes[bit].steps(); left != 0; left &= left - 1) {
+                planes[bit].put(Integer.numberOfTrailingZeros(left), slots.steps(), plane);
+            }
+            planeRows[bit] = planes[bit].rows();
         }
         int some = slots.ofSteps(codes.steps() | inPlanes);
         return some == 0 ? List.of() : List.of(Coding.whole(some, 1, Math.max(1, classes)));
@@ -100,7 +111,9 @@ public final class FrameRows implements RowSource {
     }
 
     public int bytesHeld() {
-        return codes.bytesHeld() + (1 + planes.length) * LineBitmaps.BYTES;
+        return codes.bytesHeld()
+                + missing.bytesHeld()
+                + Arrays.stream(planes).mapToInt(LineBitmaps::bytesHeld).sum();
     }
 
     @Override
@@ -115,7 +128,7 @@ public final class FrameRows implements RowSource {
 
     @Override
     public boolean mayHaveMissing() {
-        return !missing.isEmpty();
+        return missing.steps() != 0;
     }
 
     @Override
@@ -134,9 +147,9 @@ public final class FrameRows implements RowSource {
         this.line = line;
         int fold = slots.fold();
         loops.spread(cells, line * fold, fold, slots.steps(), wanted, valid, column);
-        if (missing.has(line)) {
-            missing.toWords(line, loops, words, 0);
-            loops.remove(words, valid, column);
+        if (missing.steps() != 0 && loops.hasAny(missing.rows(), line * slots.count())) {
+            loops.transpose(missing.rows(), line * slots.count(), scratch, words, 0);
+            loops.remove(words, slots.ofSteps(missing.steps()), valid, column);
         }
     }
 
@@ -147,7 +160,9 @@ public final class FrameRows implements RowSource {
             live[strip] &= coded;
         }
         if (hasClasses) {
-            transposePlanes();
+            for (int bit = 0; bit < planeCount; bit++) {
+                loops.transpose(planeRows[bit], line * slots.count(), scratch, words, bit * Long.SIZE);
+            }
             loops.toClasses(words, planeCount, live, sheet.codes(), first);
         } else {
             codes.decode(line, loops, live, sheet, first);
@@ -156,13 +171,8 @@ public final class FrameRows implements RowSource {
 
     @Override
     public void select(int classes, int[] out) {
-        transposePlanes();
-        loops.select(words, planeCount, BitPlanes.grayCodes(classes, planeCount), out, column);
-    }
-
-    private void transposePlanes() {
-        for (int bit = 0; bit < planeCount; bit++) {
-            planes[bit].toWords(line, loops, words, bit * Long.SIZE);
-        }
+        LineLoops.select(
+                planeRows, planeCount, line * slots.count(), BitPlanes.grayCodes(classes, planeCount), scratch);
+        loops.transpose(scratch, 0, scratch, out, column);
     }
 }

@@ -1,63 +1,47 @@
 package org.trixel.piece.codec.value;
 
-import java.util.Arrays;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.rows.Slots;
 
 /**
- * A bitmap for each step of a block, filed so that a line is two square matrices of bits: the western and eastern halves
- * of its rows, slot by slot. Transposing those gives each column's word of slots.
+ * A bitmap for each step of a block, with each row at {@code row * steps + step}. So a line's rows lie together, in the
+ * order of its slots, and transposing them gives each column's word.
  */
 final class LineBitmaps {
-    static final int BYTES = BitStreams.WORDS * Long.SIZE * Integer.BYTES;
+    /** Loops take 32 slots of a line, however many are in use. */
+    static final int LENGTH = (BitStreams.WORDS + 1) * Slots.MAX;
 
-    private int[] halves = {};
-    private int fold;
-    private int steps;
+    /** Nobody may change it. */
+    static final long[] NONE = new long[LENGTH];
 
-    /** A bit for each line in which anything is set. */
-    private int lines;
+    private long[] rows = NONE;
+    private int present;
 
-    void clear(Slots slots) {
-        if (lines != 0) {
-            int end = Integer.SIZE - Integer.numberOfLeadingZeros(lines);
-            Arrays.fill(halves, Integer.numberOfTrailingZeros(lines) * Long.SIZE, end * Long.SIZE, 0);
-        }
-        lines = 0;
-        fold = slots.fold();
-        steps = slots.steps();
+    void clear() {
+        present = 0;
     }
 
-    void put(int step, long[] bitmap) {
-        if (halves.length == 0) {
-            halves = new int[BYTES / Integer.BYTES];
-        }
-        int[] out = halves;
-        int log = Integer.numberOfTrailingZeros(fold);
-        int found = 0;
+    @SuppressWarnings("ReferenceEquality") // NONE is a sentinel.
+    void put(int step, int steps, long[] bitmap) {
+        long[] out = rows == NONE ? new long[LENGTH] : rows;
         for (int row = 0; row < BitStreams.WORDS; row++) {
-            long word = bitmap[row];
-            int at = (row >> log) * Long.SIZE + (row & fold - 1) * steps + step;
-            out[at] = (int) word;
-            out[at + Integer.SIZE] = (int) (word >>> Integer.SIZE);
-            found |= (int) ((word | -word) >>> 63) << (row >> log);
+            out[row * steps + step] = bitmap[row];
         }
-        lines |= found;
+        rows = out;
+        present |= 1 << step;
     }
 
-    boolean isEmpty() {
-        return lines == 0;
+    /** A bit for each step that was put. The rows of the others are undefined. */
+    int steps() {
+        return present;
     }
 
-    boolean has(int line) {
-        return (lines >>> line & 1) != 0;
+    long[] rows() {
+        return rows;
     }
 
-    void toWords(int line, LineLoops loops, int[] words, int at) {
-        if (has(line)) {
-            loops.transpose(halves, line * Long.SIZE, words, at);
-        } else {
-            Arrays.fill(words, at, at + Long.SIZE, 0);
-        }
+    @SuppressWarnings("ReferenceEquality") // Likewise.
+    int bytesHeld() {
+        return rows == NONE ? 0 : LENGTH * Long.BYTES;
     }
 }

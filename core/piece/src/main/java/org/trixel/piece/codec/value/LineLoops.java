@@ -4,8 +4,10 @@ import static org.trixel.piece.rows.Sheet.LANES;
 import static org.trixel.piece.rows.Sheet.STRIP;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.bitmap.BitPlanes;
+import org.trixel.piece.rows.Sheet;
 import org.trixel.piece.rows.Slots;
 import org.trixel.piece.simd.VectorKernels;
 
@@ -20,6 +22,22 @@ class LineLoops {
 
     static final int STRIPS = Long.SIZE / LANES;
 
+    /** The ints that say how a frame's codes are packed, and the place of each among them. */
+    static final int LAYOUT = 4;
+
+    static final int START = 0;
+    static final int WIDTH = 1;
+    static final int SHIFT = 2;
+    static final int BASE = 3;
+
+    /** A code is {@code base + (offset << shift)}, in 32 bits. */
+    static void setLayout(int[] layouts, int step, int start, int width, int shift, int base) {
+        layouts[step * LAYOUT + START] = start;
+        layouts[step * LAYOUT + WIDTH] = width;
+        layouts[step * LAYOUT + SHIFT] = shift;
+        layouts[step * LAYOUT + BASE] = base;
+    }
+
     /** Sets 64 words to the wanted slots at which some rows have a cell. */
     void spread(long[] rows, int first, int count, int steps, int wanted, int[] words, int at) {
         Arrays.fill(words, at, at + Long.SIZE, 0);
@@ -31,41 +49,59 @@ class LineLoops {
         }
     }
 
-    /** Clears the bits of 64 words in 64 others. */
-    void remove(int[] unwanted, int[] words, int at) {
+    /** Clears some slots of 64 words where they are set in 64 others. */
+    void remove(int[] unwanted, int slots, int[] words, int at) {
         for (int column = 0; column < Long.SIZE; column++) {
-            words[at + column] &= ~unwanted[column];
+            words[at + column] &= ~(unwanted[column] & slots);
         }
     }
 
-    /** Transposes two matrices of 32 by 32 bits, by swapping ever smaller squares. */
-    void transpose(int[] rows, int from, int[] columns, int to) {
-        System.arraycopy(rows, from, columns, to, Long.SIZE);
-        for (int size = 16, low = 0xFFFF; size > 0; size >>= 1, low ^= low << size) {
-            for (int row = 0; row < Long.SIZE; row = row + size + 1 & ~size) {
-                int swapped = (columns[to + row] >>> size ^ columns[to + row + size]) & low;
-                columns[to + row] ^= swapped << size;
-                columns[to + row + size] ^= swapped;
+    /** Whether any of 32 rows has a cell. */
+    boolean hasAny(long[] rows, int at) {
+        long any = 0;
+        for (int slot = 0; slot < Slots.MAX; slot++) {
+            any |= rows[at + slot];
+        }
+        return any != 0;
+    }
+
+    /** Turns 32 rows into a word for each column, by swapping ever smaller squares. The scratch may be the rows. */
+    void transpose(long[] rows, int from, long[] scratch, int[] words, int to) {
+        System.arraycopy(rows, from, scratch, 0, Slots.MAX);
+        long low = 0x0000FFFF0000FFFFL;
+        for (int size = 16; size > 0; size >>= 1, low ^= low << size) {
+            for (int row = 0; row < Slots.MAX; row = row + size + 1 & ~size) {
+                long swapped = (scratch[row] >>> size ^ scratch[row + size]) & low;
+                scratch[row] ^= swapped << size;
+                scratch[row + size] ^= swapped;
             }
         }
+        for (int column = 0; column < Integer.SIZE; column++) {
+            words[to + column] = (int) scratch[column];
+            words[to + Integer.SIZE + column] = (int) (scratch[column] >>> Integer.SIZE);
+        }
     }
 
-    /** From 64 words for each plane, sets 64 words to the slots whose Gray code is in a set. */
-    void select(int[] planes, int count, int grayCodes, int[] words, int at) {
-        Arrays.fill(words, at, at + Long.SIZE, 0);
+    /** From 32 rows of each plane, writes those of the cells whose Gray code is in a set. */
+    static void select(long[][] planes, int count, int at, int grayCodes, long[] rows) {
+        long[] ones = planes[0];
+        long[] twos = count > 1 ? planes[1] : LineBitmaps.NONE;
+        long[] fours = count > 2 ? planes[2] : LineBitmaps.NONE;
+        long[] eights = count > 3 ? planes[3] : LineBitmaps.NONE;
+        Arrays.fill(rows, 0);
         for (int left = grayCodes; left != 0; left &= left - 1) {
             int code = Integer.numberOfTrailingZeros(left);
-            for (int column = 0; column < Long.SIZE; column++) {
-                int same = -1;
-                for (int bit = 0; bit < count; bit++) {
-                    same &= planes[bit * Long.SIZE + column] ^ (code >> bit & 1) - 1;
+            for (int slot = 0; slot < Slots.MAX; slot++) {
+                long same = (ones[at + slot] ^ (code & 1) - 1) & (twos[at + slot] ^ (code >> 1 & 1) - 1);
+                if (count > 2) {
+                    same &= (fours[at + slot] ^ (code >> 2 & 1) - 1) & (eights[at + slot] ^ (code >> 3) - 1);
                 }
-                words[at + column] |= same;
+                rows[slot] |= same;
             }
         }
     }
 
-    /** From the same, writes the classes of the live slots of four strips. It turns the planes into binary ones. */
+    /** From 64 words for each plane, writes the classes of the live slots of four strips. It turns the planes into binary ones. */
     final void toClasses(int[] planes, int count, int[] live, int[] sheet, int first) {
         Arrays.fill(planes, count * Long.SIZE, planes.length, 0);
         for (int i = count * Long.SIZE - 1; i >= Long.SIZE; i--) {
@@ -89,84 +125,99 @@ class LineLoops {
         }
     }
 
-    /** Drops the slots of four strips that have no cell in 32 rows. Returns the slots whose row has every cell. */
-    int narrow(long[] rows, int at, int[] live, int first) {
-        int full = 0;
-        for (int slot = 0; slot < Slots.MAX; slot++) {
-            long row = rows[at + slot];
-            full |= (row == -1 ? 1 : 0) << slot;
-            for (int strip = 0; strip < STRIPS; strip++) {
-                live[first + strip] &= ~(((char) (row >>> strip * LANES) - 1) >>> 31 << slot);
-            }
-        }
-        return full;
-    }
-
-    /** Writes the codes of four strips' live slots, and perhaps of others. */
-    final void unpack(SlotCodes codes, int at, int full, int[] live, int first, int[] sheet, int to) {
-        int whole = full & (live[first] | live[first + 1] | live[first + 2] | live[first + 3]);
-        if (whole != 0) {
-            unpackRows(codes, at, whole, sheet, to);
-        }
+    /** Drops the slots of four strips that have no cell in 32 rows, unless they are spared. */
+    void narrow(long[] rows, int at, int spared, int[] live, int first) {
         for (int strip = 0; strip < STRIPS; strip++) {
-            int slots = live[first + strip] & ~whole;
-            if (slots != 0) {
-                unpackStrip(codes, at, slots, strip * LANES, sheet, to + strip * STRIP);
+            int empty = 0;
+            for (int slot = 0; slot < Slots.MAX; slot++) {
+                empty |= (char) (rows[at + slot] >>> strip * LANES) - 1 >>> 31 << slot;
+            }
+            live[first + strip] &= ~empty | spared;
+        }
+    }
+
+    /**
+     * Unpacks all of a frame's codes, and may overwrite 16 more.
+     *
+     * @param signLast 1 if they are in zigzag form, and otherwise 0
+     */
+    void unpack(byte[] bytes, int[] layouts, int step, int signLast, int count, int[] codes, int to) {
+        for (int rank = 0; rank < count; rank++) {
+            int code = codeAt(bytes, layouts, step * LAYOUT, rank);
+            codes[to + rank] = code >>> signLast ^ -(code & signLast);
+        }
+    }
+
+    /**
+     * Unpacks a row whose cells are one run, at some steps whose offsets are narrow. Other lanes get anything.
+     *
+     * @param origin the rank of a cell, less its column
+     */
+    void unpackRun(byte[] bytes, int[] layouts, int steps, long cells, int origin, int[] sheet, int to) {
+        int end = Long.SIZE - Long.numberOfLeadingZeros(cells);
+        for (; steps != 0; steps &= steps - 1) {
+            int step = Integer.numberOfTrailingZeros(steps);
+            for (int column = Long.numberOfTrailingZeros(cells); column < end; column++) {
+                sheet[to + Sheet.index(column, step)] = codeAt(bytes, layouts, step * LAYOUT, origin + column);
             }
         }
     }
 
-    /** For slots at which all 64 cells have a code. */
-    void unpackRows(SlotCodes codes, int at, int slots, int[] sheet, int to) {
+    private static int codeAt(byte[] bytes, int[] layouts, int at, int rank) {
+        int width = layouts[at + WIDTH];
+        long bits = LittleEndian.longAt(bytes, layouts[at + START] + (rank * width >> 3)) >>> (rank * width & 7);
+        return layouts[at + BASE] + ((int) (bits & (1L << width) - 1) << layouts[at + SHIFT]);
+    }
+
+    /** Spreads a stream's codes to their cells, at some of the live slots of four strips. The rest get {@code zero}. */
+    void place(CodeStream stream, int[] codes, int at, int slots, int zero, int[] live, int first, int[] sheet) {
         for (int strip = 0; strip < STRIPS; strip++) {
-            unpackStrip(codes, at, slots, strip * LANES, sheet, to + strip * STRIP);
-        }
-    }
-
-    void unpackStrip(SlotCodes codes, int at, int slots, int column, int[] sheet, int to) {
-        for (; slots != 0; slots &= slots - 1) {
-            int slot = Integer.numberOfTrailingZeros(slots);
-            long row = codes.cells[at + slot];
-            int width = codes.widths[slot];
-            int bit = codes.starts[slot] + (codes.ranks[at + slot] + Long.bitCount(row & (1L << column) - 1)) * width;
-            Arrays.fill(sheet, to + slot * LANES, to + (slot + 1) * LANES, codes.zeros[slot]);
-            for (int cells = (char) (row >>> column); cells != 0; cells &= cells - 1, bit += width) {
-                long offset = LittleEndian.longAt(codes.bytes[slot], bit >>> 3) >>> (bit & 7) & (1L << width) - 1;
-                sheet[to + slot * LANES + Integer.numberOfTrailingZeros(cells)] =
-                        codes.bases[slot] + ((int) offset << codes.shifts[slot]);
-            }
-        }
-    }
-
-    /** Turns codes with the sign last into those that rise, at some of the live slots of four strips. */
-    void unzigzag(int slots, int[] live, int first, int[] sheet) {
-        for (int strip = first; strip < first + STRIPS; strip++) {
-            for (int left = live[strip] & slots; left != 0; left &= left - 1) {
-                int from = strip * STRIP + Integer.numberOfTrailingZeros(left) * LANES;
-                for (int i = from; i < from + LANES; i++) {
-                    sheet[i] = sheet[i] >>> 1 ^ -(sheet[i] & 1);
+            for (int left = live[first + strip] & slots; left != 0; left &= left - 1) {
+                int slot = Integer.numberOfTrailingZeros(left);
+                long row = stream.cells.rows()[at + slot];
+                int next = stream.starts[at + slot] + Long.bitCount(row & (1L << strip * LANES) - 1);
+                int to = (first + strip) * STRIP + slot * LANES;
+                Arrays.fill(sheet, to, to + LANES, zero);
+                for (int cells = (char) (row >>> strip * LANES); cells != 0; cells &= cells - 1) {
+                    sheet[to + Integer.numberOfTrailingZeros(cells)] = codes[next++];
                 }
             }
         }
     }
 
     private static Runnable warmUpTask(LineLoops loops) {
-        SlotCodes codes = new SlotCodes();
-        Arrays.fill(codes.bytes, new byte[1024]);
-        Arrays.setAll(codes.widths, slot -> slot + 1);
-        Arrays.setAll(codes.cells, i -> i % 3 == 0 ? -1 : 0x0FF000F300001234L * (i % 5));
+        byte[] bytes = new byte[1024];
+        int[] layouts = new int[Slots.MAX * LAYOUT];
+        long[] bitmap = LongStream.range(0, Slots.MAX)
+                .map(row -> row % 3 == 0 ? -1 : 0xFF000F300001234L * (row % 5))
+                .toArray();
+        CodeStream stream = new CodeStream();
+        for (int step = 0; step < Slots.MAX; step++) {
+            setLayout(layouts, step, step, step % 20, 1, 1);
+        }
+        stream.add(0, 1, bitmap);
+        long[] scratch = new long[Slots.MAX];
         int[] words = new int[BitPlanes.MAX_PLANES * Long.SIZE];
         int[] live = new int[STRIPS];
         int[] sheet = new int[STRIPS * STRIP];
         return () -> {
             for (int count = 0; count <= BitPlanes.MAX_PLANES; count++) {
-                loops.spread(codes.cells, 0, 1 << count, Slots.MAX >> count, -1, words, 0);
-                loops.remove(sheet, words, 0);
-                loops.transpose(sheet, 0, words, 0);
-                loops.select(words, count, (1 << count) - 1, sheet, 0);
-                Arrays.fill(live, -1 >>> 7 * count);
-                loops.unpack(codes, 0, loops.narrow(codes.cells, 0, live, 0), live, 0, sheet, 0);
-                loops.unzigzag(-1, live, 0, sheet);
+                loops.spread(bitmap, count, 1 << count, Slots.MAX >> count, -1, words, 0);
+                loops.remove(sheet, count, words, 0);
+                loops.transpose(
+                        bitmap, loops.hasAny(count == 0 ? LineBitmaps.NONE : bitmap, 0) ? 0 : count, scratch, words, 0);
+                Arrays.fill(live, -1 >>> 7 * count & -count);
+                loops.narrow(bitmap, 0, count, live, 0);
+                loops.unpack(bytes, layouts, count, count & 1, 1 + 40 * count, stream.codes, 0);
+                loops.unpackRun(
+                        bytes,
+                        layouts,
+                        -1 >>> 7 * count,
+                        Long.rotateLeft(-1L >>> 13 * count, 48 * (count >> 2)),
+                        0,
+                        sheet,
+                        0);
+                loops.place(stream, stream.codes, 0, -1, count, live, 0, sheet);
                 loops.toClasses(words, count, live, sheet, 0);
             }
         };

@@ -1,5 +1,6 @@
 package org.trixel.piece.codec.value;
 
+import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
@@ -20,25 +21,33 @@ import org.trixel.piece.rows.Slots;
 import org.trixel.piece.simd.LaneMasks;
 
 /**
- * The SIMD version of {@link LineLoops}. An offset is taken from the two ints that it lies in, since AVX2 permutes ints in
- * one step, and bytes in five. No method passes a vector to another: it would be allocated if the call were not inlined.
+ * The SIMD version of {@link LineLoops}. No method passes a vector to another, since it would be allocated wherever the
+ * call was not inlined.
  */
 final class VectorLineLoops extends LineLoops {
     private static final int SIZE = INTS.length();
     private static final int ALL = (1 << SIZE) - 1;
+    private static final int[] INDEXES = IntStream.range(0, SIZE).toArray();
 
-    /** For each width, the bit at which each lane's offset starts. */
-    private static final int[] STARTS =
-            IntStream.range(0, 64 * SIZE).map(i -> i / SIZE * (i % SIZE)).toArray();
+    /**
+     * For each narrow width and each bit of a byte at which the first offset may start: a vector of the four bytes that
+     * hold each offset, and one of the bit at which it starts in those.
+     */
+    private static final int[] PLACES = IntStream.range(0, 32 * Byte.SIZE * 2 * SIZE)
+            .map(i -> {
+                int bit = i / (2 * SIZE) / Byte.SIZE * (i % SIZE) + i / (2 * SIZE) % Byte.SIZE;
+                return i / SIZE % 2 == 0 ? (bit >> 3) * 0x01010101 + 0x03020100 : bit & 7;
+            })
+            .toArray();
 
     /** For each set of eight lanes, how many of them come before each lane. */
     private static final int[] RANKS = IntStream.range(0, 256 * Byte.SIZE)
             .map(i -> Integer.bitCount(i >> 3 & (1 << (i & 7)) - 1))
             .toArray();
 
-    // For each size of square that a transposition swaps within a vector, by its logarithm, and for each row: the bits
-    // that stay, and the rotation that brings the other row's bits to the rest.
-    private static final int[] LOW_BITS = {0x55555555, 0x33333333, 0x0F0F0F0F, 0x00FF00FF};
+    // For squares of 1, 2 and 4 bits, and for each row: the bits that stay as a transposition swaps those, and the
+    // rotation that brings the other row's bits to the rest.
+    private static final int[] LOW_BITS = {0x55555555, 0x33333333, 0x0F0F0F0F};
     private static final int[] STAYING = IntStream.range(0, LOW_BITS.length * SIZE)
             .map(i -> LOW_BITS[i / SIZE] ^ -(i % SIZE >> i / SIZE & 1))
             .toArray();
@@ -48,7 +57,7 @@ final class VectorLineLoops extends LineLoops {
 
     @Override
     void spread(long[] rows, int first, int count, int steps, int wanted, int[] words, int at) {
-        IntVector bits = IntVector.broadcast(INTS, 1).lanewise(LSHL, IntVector.fromArray(INTS, STARTS, SIZE));
+        IntVector bits = IntVector.broadcast(INTS, 1).lanewise(LSHL, IntVector.fromArray(INTS, INDEXES, 0));
         for (int column = 0; column < Long.SIZE; column += SIZE) {
             IntVector found = IntVector.zero(INTS);
             for (int row = 0; row < count; row++) {
@@ -61,58 +70,64 @@ final class VectorLineLoops extends LineLoops {
     }
 
     @Override
-    void remove(int[] unwanted, int[] words, int at) {
+    void remove(int[] unwanted, int slots, int[] words, int at) {
         for (int column = 0; column < Long.SIZE; column += SIZE) {
             IntVector.fromArray(INTS, words, at + column)
-                    .and(IntVector.fromArray(INTS, unwanted, column).not())
+                    .and(IntVector.fromArray(INTS, unwanted, column).and(slots).not())
                     .intoArray(words, at + column);
         }
     }
 
     @Override
-    void transpose(int[] rows, int from, int[] columns, int to) {
-        swapAcross(rows, from, 16, 0x0000FFFF, columns, to);
-        if (SIZE == Byte.SIZE) {
-            swapAcross(columns, to, 8, 0x00FF00FF, columns, to);
+    boolean hasAny(long[] rows, int at) {
+        LongVector any = LongVector.zero(LONGS);
+        for (int slot = 0; slot < Slots.MAX; slot += SIZE / 2) {
+            any = any.or(LongVector.fromArray(LONGS, rows, at + slot));
         }
-        for (int log = 0; 1 << log < SIZE; log++) {
-            IntVector others = IntVector.fromArray(INTS, STARTS, SIZE).lanewise(XOR, 1 << log);
-            IntVector staying = IntVector.fromArray(INTS, STAYING, log * SIZE);
-            IntVector rotations = IntVector.fromArray(INTS, ROTATIONS, log * SIZE);
-            for (int row = 0; row < Long.SIZE; row += SIZE) {
-                IntVector own = IntVector.fromArray(INTS, columns, to + row);
-                others.selectFrom(own)
-                        .lanewise(ROL, rotations)
-                        .bitwiseBlend(own, staying)
-                        .intoArray(columns, to + row);
-            }
-        }
-    }
-
-    private static void swapAcross(int[] rows, int from, int size, int low, int[] columns, int to) {
-        for (int row = 0; row < Long.SIZE; row = row + size + SIZE & ~size) {
-            IntVector upper = IntVector.fromArray(INTS, rows, from + row);
-            IntVector lower = IntVector.fromArray(INTS, rows, from + row + size);
-            IntVector swapped = upper.lanewise(LSHR, size).lanewise(XOR, lower).and(low);
-            upper.lanewise(XOR, swapped.lanewise(LSHL, size)).intoArray(columns, to + row);
-            lower.lanewise(XOR, swapped).intoArray(columns, to + row + size);
-        }
+        return any.compare(NE, 0).anyTrue();
     }
 
     @Override
-    void select(int[] planes, int count, int grayCodes, int[] words, int at) {
+    void transpose(long[] rows, int from, long[] scratch, int[] words, int to) {
+        swapLargeSquares(rows, from, scratch);
+        IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
+        VectorMask<Integer> isLater = lanes.compare(GE, SIZE / 2);
         for (int column = 0; column < Long.SIZE; column += SIZE) {
-            IntVector found = IntVector.zero(INTS);
-            for (int left = grayCodes; left != 0; left &= left - 1) {
-                int code = Integer.numberOfTrailingZeros(left);
-                IntVector same = IntVector.broadcast(INTS, -1);
-                for (int bit = 0; bit < count; bit++) {
-                    same = same.and(IntVector.fromArray(INTS, planes, bit * Long.SIZE + column)
-                            .lanewise(XOR, (code >> bit & 1) - 1));
-                }
-                found = found.or(same);
+            IntVector halves = lanes.add(lanes).add(column / Integer.SIZE);
+            int row = column % Integer.SIZE;
+            IntVector own = halves.selectFrom(
+                            LongVector.fromArray(LONGS, scratch, row).reinterpretAsInts())
+                    .blend(
+                            halves.selectFrom(LongVector.fromArray(LONGS, scratch, row + SIZE / 2)
+                                    .reinterpretAsInts()),
+                            isLater);
+            for (int log = 0; log < 3; log++) {
+                own = lanes.lanewise(XOR, 1 << log)
+                        .selectFrom(own)
+                        .lanewise(ROL, IntVector.fromArray(INTS, ROTATIONS, log * SIZE))
+                        .bitwiseBlend(own, IntVector.fromArray(INTS, STAYING, log * SIZE));
             }
-            found.intoArray(words, at + column);
+            own.intoArray(words, to + column);
+        }
+    }
+
+    /** Those of 16 bits, and those of 8. */
+    private static void swapLargeSquares(long[] rows, int from, long[] out) {
+        LongVector shorts = LongVector.broadcast(LONGS, 0x0000FFFF0000FFFFL);
+        LongVector bytes = LongVector.broadcast(LONGS, 0x00FF00FF00FF00FFL);
+        for (int row = 0; row < 8; row += SIZE / 2) {
+            LongVector a = LongVector.fromArray(LONGS, rows, from + row);
+            LongVector b = LongVector.fromArray(LONGS, rows, from + row + 8);
+            LongVector c = LongVector.fromArray(LONGS, rows, from + row + 16);
+            LongVector d = LongVector.fromArray(LONGS, rows, from + row + 24);
+            LongVector first = c.lanewise(LSHL, 16).bitwiseBlend(a, shorts);
+            LongVector second = d.lanewise(LSHL, 16).bitwiseBlend(b, shorts);
+            LongVector third = c.bitwiseBlend(a.lanewise(LSHR, 16), shorts);
+            LongVector fourth = d.bitwiseBlend(b.lanewise(LSHR, 16), shorts);
+            second.lanewise(LSHL, 8).bitwiseBlend(first, bytes).intoArray(out, row);
+            second.bitwiseBlend(first.lanewise(LSHR, 8), bytes).intoArray(out, row + 8);
+            fourth.lanewise(LSHL, 8).bitwiseBlend(third, bytes).intoArray(out, row + 16);
+            fourth.bitwiseBlend(third.lanewise(LSHR, 8), bytes).intoArray(out, row + 24);
         }
     }
 
@@ -136,15 +151,13 @@ final class VectorLineLoops extends LineLoops {
     }
 
     @Override
-    int narrow(long[] rows, int at, int[] live, int first) {
-        int full = 0;
-        int some0 = 0;
-        int some1 = 0;
-        int some2 = 0;
-        int some3 = 0;
+    void narrow(long[] rows, int at, int spared, int[] live, int first) {
+        int some0 = spared;
+        int some1 = spared;
+        int some2 = spared;
+        int some3 = spared;
         for (int slot = 0; slot < Slots.MAX; slot += SIZE / 2) {
             LongVector cells = LongVector.fromArray(LONGS, rows, at + slot);
-            full |= (int) cells.eq(-1).toLong() << slot;
             some0 |= (int) cells.and(0xFFFFL).compare(NE, 0).toLong() << slot;
             some1 |= (int) cells.and(0xFFFFL << 16).compare(NE, 0).toLong() << slot;
             some2 |= (int) cells.and(0xFFFFL << 32).compare(NE, 0).toLong() << slot;
@@ -154,80 +167,89 @@ final class VectorLineLoops extends LineLoops {
         live[first + 1] &= some1;
         live[first + 2] &= some2;
         live[first + 3] &= some3;
-        return full;
     }
 
+    /** Takes each offset from the two ints that it lies in, so it may have any width. */
     @Override
-    void unpackRows(SlotCodes codes, int at, int slots, int[] sheet, int to) {
-        for (; slots != 0; slots &= slots - 1) {
-            int slot = Integer.numberOfTrailingZeros(slots);
-            int width = codes.widths[slot];
-            int bit = codes.starts[slot] + codes.ranks[at + slot] * width;
-            IntVector starts =
-                    IntVector.fromArray(INTS, STARTS, (width & 63) * SIZE).add(bit & 7);
-            IntVector lows = starts.lanewise(LSHR, 5);
-            IntVector highs = starts.add(31).lanewise(LSHR, 5);
-            IntVector ups = starts.neg();
-            IntVector mask = IntVector.broadcast(INTS, (int) ((1L << width) - 1));
-            IntVector shift = IntVector.broadcast(INTS, codes.shifts[slot]);
-            IntVector base = IntVector.broadcast(INTS, codes.bases[slot]);
-            byte[] bytes = codes.bytes[slot];
-            for (int column = 0, in = bit >>> 3; column < Long.SIZE; column += SIZE, in += width * SIZE >> 3) {
-                IntVector words = ByteVector.fromArray(BYTES, bytes, in).reinterpretAsInts();
-                lows.selectFrom(words)
-                        .lanewise(LSHR, starts)
-                        .or(highs.selectFrom(words).lanewise(LSHL, ups))
-                        .and(mask)
-                        .lanewise(LSHL, shift)
-                        .add(base)
-                        .intoArray(sheet, to + slot * LANES + (column & -LANES) * Slots.MAX + (column & LANES - 1));
-            }
+    void unpack(byte[] bytes, int[] layouts, int step, int signLast, int count, int[] codes, int to) {
+        int width = layouts[step * LAYOUT + WIDTH];
+        IntVector starts = IntVector.fromArray(INTS, INDEXES, 0).mul(width);
+        IntVector lows = starts.lanewise(LSHR, 5);
+        IntVector highs = starts.add(31).lanewise(LSHR, 5);
+        IntVector ups = starts.neg();
+        IntVector mask = IntVector.broadcast(INTS, (int) ((1L << width) - 1));
+        IntVector shift = IntVector.broadcast(INTS, layouts[step * LAYOUT + SHIFT]);
+        IntVector base = IntVector.broadcast(INTS, layouts[step * LAYOUT + BASE]);
+        int end = to + count;
+        for (int in = layouts[step * LAYOUT + START]; to < end; to += SIZE, in += width * SIZE >> 3) {
+            IntVector words = ByteVector.fromArray(BYTES, bytes, in).reinterpretAsInts();
+            IntVector code = lows.selectFrom(words)
+                    .lanewise(LSHR, starts)
+                    .or(highs.selectFrom(words).lanewise(LSHL, ups))
+                    .and(mask)
+                    .lanewise(LSHL, shift)
+                    .add(base);
+            code.lanewise(LSHR, signLast)
+                    .lanewise(XOR, code.and(signLast).neg())
+                    .intoArray(codes, to);
         }
     }
 
     @Override
-    void unpackStrip(SlotCodes codes, int at, int slots, int column, int[] sheet, int to) {
-        for (; slots != 0; slots &= slots - 1) {
-            int slot = Integer.numberOfTrailingZeros(slots);
-            long row = codes.cells[at + slot];
-            int width = codes.widths[slot];
-            int bit = codes.starts[slot] + (codes.ranks[at + slot] + Long.bitCount(row & (1L << column) - 1)) * width;
-            for (int lane = 0; lane < LANES; lane += SIZE) {
-                int cells = (int) (row >>> column + lane) & ALL;
-                VectorMask<Integer> has = SIZE == LANES
-                        ? VectorMask.fromLong(INTS, cells)
-                        : IntVector.fromArray(INTS, LaneMasks.INT_MASKS, cells * SIZE)
-                                .lt(0);
-                IntVector starts = (SIZE == LANES
-                                ? IntVector.fromArray(INTS, STARTS, (width & 63) * SIZE)
-                                        .expand(has)
-                                : IntVector.fromArray(INTS, RANKS, cells * SIZE).mul(width))
-                        .add(bit & 7);
-                IntVector words = ByteVector.fromArray(BYTES, codes.bytes[slot], bit >>> 3)
-                        .reinterpretAsInts();
-                IntVector found = starts.lanewise(LSHR, 5)
-                        .selectFrom(words)
-                        .lanewise(LSHR, starts)
-                        .or(starts.add(31).lanewise(LSHR, 5).selectFrom(words).lanewise(LSHL, starts.neg()))
-                        .and((int) ((1L << width) - 1))
-                        .lanewise(LSHL, codes.shifts[slot])
-                        .add(codes.bases[slot]);
-                IntVector.broadcast(INTS, codes.zeros[slot])
-                        .blend(found, has)
-                        .intoArray(sheet, to + slot * LANES + lane);
-                bit += Integer.bitCount(cells) * width;
+    void unpackRun(byte[] bytes, int[] layouts, int steps, long cells, int origin, int[] sheet, int to) {
+        for (; steps != 0; steps &= steps - 1) {
+            int step = Integer.numberOfTrailingZeros(steps);
+            int base = layouts[step * LAYOUT + BASE];
+            int shift = layouts[step * LAYOUT + SHIFT];
+            int width = layouts[step * LAYOUT + WIDTH];
+            int in = layouts[step * LAYOUT + START] + (origin * width >> 3);
+            int places = (width * Byte.SIZE + (origin * width & 7) & 255) * 2 * SIZE;
+            ByteVector sources = IntVector.fromArray(INTS, PLACES, places).reinterpretAsBytes();
+            IntVector downs = IntVector.fromArray(INTS, PLACES, places + SIZE);
+            IntVector moves = IntVector.broadcast(INTS, shift).sub(downs);
+            IntVector mask = IntVector.broadcast(INTS, (1 << width) - 1 << shift);
+            for (int column = 0; column < Long.SIZE; column += SIZE) {
+                if ((cells >>> column & ALL) != 0) {
+                    IntVector bits = sources.selectFrom(ByteVector.fromArray(BYTES, bytes, in + width * (column >> 3)))
+                            .reinterpretAsInts();
+                    (SIZE == LANES
+                                    ? bits.lanewise(ROL, moves)
+                                    : bits.lanewise(LSHR, downs).lanewise(LSHL, shift))
+                            .and(mask)
+                            .add(base)
+                            .intoArray(sheet, to + step * LANES + (column & -LANES) * Slots.MAX + column % LANES);
+                }
             }
         }
     }
 
+    /** Two strips share a loop, since the end of each is mispredicted. */
     @Override
-    void unzigzag(int slots, int[] live, int first, int[] sheet) {
-        for (int strip = first; strip < first + STRIPS; strip++) {
-            for (int left = live[strip] & slots; left != 0; left &= left - 1) {
-                int from = strip * STRIP + Integer.numberOfTrailingZeros(left) * LANES;
+    void place(CodeStream stream, int[] codes, int at, int slots, int zero, int[] live, int first, int[] sheet) {
+        long[] rows = stream.cells.rows();
+        int[] starts = stream.starts;
+        IntVector zeros = IntVector.broadcast(INTS, zero);
+        for (int strip = 0; strip < STRIPS; strip += 2) {
+            long left = Integer.toUnsignedLong(live[first + strip] & slots)
+                    | (long) (live[first + strip + 1] & slots) << Integer.SIZE;
+            for (int to = (first + strip) * STRIP; left != 0; left &= left - 1) {
+                int index = Long.numberOfTrailingZeros(left);
+                int column = (strip + (index >> 5)) * LANES;
+                long row = rows[at + (index & 31)];
+                int next = starts[at + (index & 31)] + Long.bitCount(row & (1L << column) - 1);
+                if (SIZE == LANES) {
+                    VectorMask<Integer> has = VectorMask.fromLong(INTS, row >>> column);
+                    zeros.blend(IntVector.fromArray(INTS, codes, next).expand(has), has)
+                            .intoArray(sheet, to + index * LANES);
+                    continue;
+                }
                 for (int lane = 0; lane < LANES; lane += SIZE) {
-                    IntVector code = IntVector.fromArray(INTS, sheet, from + lane);
-                    code.lanewise(LSHR, 1).lanewise(XOR, code.and(1).neg()).intoArray(sheet, from + lane);
+                    int cells = (int) (row >>> column + lane) & ALL;
+                    IntVector found = IntVector.fromArray(INTS, RANKS, cells * SIZE)
+                            .selectFrom(IntVector.fromArray(INTS, codes, next));
+                    zeros.bitwiseBlend(found, IntVector.fromArray(INTS, LaneMasks.INT_MASKS, cells * SIZE))
+                            .intoArray(sheet, to + index * LANES + lane);
+                    next += Integer.bitCount(cells);
                 }
             }
         }

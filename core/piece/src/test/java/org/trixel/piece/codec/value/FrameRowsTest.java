@@ -121,13 +121,16 @@ class FrameRowsTest {
 
     private static boolean decodesTo(double value, RowSource source, Sheet sheet, int column, int slot) {
         int code = sheet.codes()[Sheet.index(column, slot)];
+        int low = sheet.lows()[Sheet.index(column, slot)];
         int right = 0;
         for (Coding coding : source.codings()) {
             if (has(coding.slots(), slot)) {
                 boolean isInBounds = Double.doubleToRawLongBits(value) == 0
                         ? code == coding.zero()
-                        : code >= coding.least() && code <= coding.greatest() && (code ^ code >> 31) >= coding.gap();
-                double found = coding.value(code, sheet.lows()[Sheet.index(column, slot)]);
+                        : code >= coding.least()
+                                && code <= coding.greatest()
+                                && (coding.number(code, low) == 0 || (code ^ code >> 31) >= coding.gap());
+                double found = coding.value(code, low);
                 right += isInBounds && Double.compare(found, value) == 0 ? 1 : 2;
             }
         }
