@@ -6,6 +6,9 @@ import java.util.stream.IntStream;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.ByteReader;
+import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.value.BlockRows;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.codec.value.FrameReader;
@@ -16,11 +19,12 @@ import org.trixel.piece.rows.Slots;
 /** The memory of one open {@link RowSource}, to be reused for one patch after another. Not thread-safe. */
 public final class RowBuffer {
     private final BlockBuffer block = new BlockBuffer();
-    private final FrameRows rows = new FrameRows();
+    private final FrameRows frames = new FrameRows();
+    private final BlockRows strips = new BlockRows();
 
     /** Roughly its size in the heap, which grows with the blocks that it has held. */
     public int bytesHeld() {
-        return block.capacity() + rows.bytesHeld();
+        return block.capacity() + frames.bytesHeld() + strips.bytesHeld();
     }
 
     BlockBuffer block() {
@@ -28,7 +32,11 @@ public final class RowBuffer {
     }
 
     RowSource open(Slots slots, int steps, CellMask cells) {
-        return rows.open(new FrameReader(block, slots.steps(), cells), slots, Integer.expand(steps, slots.visible()));
+        ByteReader content = ChecksummedBlock.open(block);
+        int stored = Integer.expand(steps, slots.visible());
+        return BlockRows.reads(content)
+                ? strips.open(content, cells, slots, stored)
+                : frames.open(new FrameReader(content, block, slots.steps(), cells, stored), slots, stored);
     }
 
     /** For a patch that is not stored. */
@@ -38,13 +46,13 @@ public final class RowBuffer {
         FrameEncoder encoder = new FrameEncoder(Patch.MAX_CELLS);
         int[] inOrder = IntStream.range(0, cells.count()).toArray();
         double[] decoded = new double[Patch.MAX_CELLS + Long.SIZE];
-        List<byte[]> frames = new ArrayList<>();
+        List<byte[]> encoded = new ArrayList<>();
         for (int step = 0; step < patch.stepCount(); step++) {
             values.decode(step, decoded);
-            frames.add(encoder.encode(new LayerValues.Doubles(decoded, Packing.NONE), inOrder, cells));
+            encoded.add(encoder.encode(new LayerValues.Doubles(decoded, Packing.NONE), inOrder, cells));
         }
-        byte[] bytes = FrameEncoder.toBlock(frames);
+        byte[] bytes = FrameEncoder.toBlock(encoded);
         System.arraycopy(bytes, 0, block.take(bytes.length), 0, bytes.length);
-        return open(Slots.of(frames.size()), steps, cells);
+        return open(Slots.of(encoded.size()), steps, cells);
     }
 }

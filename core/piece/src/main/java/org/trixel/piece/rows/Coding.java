@@ -46,6 +46,10 @@ public record Coding(
         return bits ^ bits >> 63 >>> 1;
     }
 
+    public Coding withSlots(int others) {
+        return new Coding(others, kind, step, origin, packing, least, greatest, gap, zero);
+    }
+
     public boolean isPacked() {
         return !packing.equals(Packing.NONE);
     }

@@ -1,6 +1,9 @@
 package org.trixel.piece.codec.value;
 
 import org.trixel.piece.codec.BlockBounds;
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.ByteReader;
+import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
@@ -10,7 +13,11 @@ public final class FrameBounds {
     private FrameBounds() {}
 
     public static BlockBounds ofBlock(byte[] block, int frameCount, CellMask cells) {
-        return ofAll(new FrameReader(block, frameCount, cells), frameCount, cells);
+        BlockBuffer buffer = new BlockBuffer(block);
+        ByteReader content = ChecksummedBlock.open(buffer);
+        return BlockRows.reads(content)
+                ? BlockRows.boundsOf(content, frameCount)
+                : ofAll(new FrameReader(content, buffer, frameCount, cells, -1), frameCount, cells);
     }
 
     static BlockBounds ofAll(FrameReader frames, int frameCount, CellMask cells) {

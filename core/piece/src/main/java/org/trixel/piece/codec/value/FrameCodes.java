@@ -60,7 +60,7 @@ final class FrameCodes {
 
     void clear(Slots slots, FrameReader frames) {
         this.slots = slots;
-        bytes = frames.bytes();
+        bytes = frames.bytesWithRoom();
         cells = frames.cells().words();
         steps = withZeros = inPlanes = signLast = toUnpack = classBits = 0;
         stream.clear();

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ByteReader;
+import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
@@ -45,7 +46,17 @@ public final class FrameReader {
     }
 
     public FrameReader(BlockBuffer block, int frameCount, CellMask cells) {
-        in = DifferencedBlock.open(block, frameCount, cells);
+        this(ChecksummedBlock.open(block), block, frameCount, cells, -1);
+    }
+
+    /**
+     * @param content that of the block in the buffer
+     * @param wanted a bit for each frame that will be read. Strips are expanded only for those.
+     */
+    public FrameReader(ByteReader content, BlockBuffer block, int frameCount, CellMask cells, int wanted) {
+        in = BlockRows.reads(content)
+                ? StripExpander.expand(content, frameCount, cells, wanted, block)
+                : DifferencedBlock.open(content, block, frameCount, cells);
         int[] lengths = new int[frameCount];
         for (int frame = 0; frame < frameCount; frame++) {
             lengths[frame] = in.readCount();
@@ -224,6 +235,15 @@ public final class FrameReader {
     /** The array that holds all the frames. */
     byte[] bytes() {
         return in.array();
+    }
+
+    /** The same, or a copy if vectors could not be loaded from its end. */
+    byte[] bytesWithRoom() {
+        return BlockBuffer.withSpareBytes(in.array(), starts[count()]);
+    }
+
+    int count() {
+        return starts.length - 1;
     }
 
     CellMask cells() {

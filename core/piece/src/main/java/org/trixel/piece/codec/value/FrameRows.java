@@ -1,5 +1,7 @@
 package org.trixel.piece.codec.value;
 
+import static org.trixel.piece.codec.value.LineLoops.STRIPS;
+
 import java.util.Arrays;
 import java.util.List;
 import org.trixel.piece.codec.bitmap.BitPlanes;
@@ -14,13 +16,11 @@ import org.trixel.piece.rows.Slots;
  * unpacked from where they lie, and only for the strips and slots that are asked for.
  */
 public final class FrameRows implements RowSource {
-    private static final int STRIPS = Long.SIZE / Sheet.LANES;
-
     private final FrameCodes codes = new FrameCodes();
-    private final LineBitmaps missing = new LineBitmaps();
+    private final LineCells cells = new LineCells();
     private final LineBitmaps[] planes = {new LineBitmaps(), new LineBitmaps(), new LineBitmaps(), new LineBitmaps()};
 
-    /** The line's words of each plane, or of its missing cells. */
+    /** The line's words of each plane. */
     private final int[] words = new int[BitPlanes.MAX_PLANES * Long.SIZE];
 
     private final long[][] planeRows = new long[BitPlanes.MAX_PLANES][];
@@ -29,11 +29,9 @@ public final class FrameRows implements RowSource {
     private final long[] plane = new long[BitStreams.WORDS];
 
     private Slots slots = Slots.of(1);
-    private long[] cells = plane;
     private List<Coding> codings = List.of();
     private LineLoops loops = LineLoops.KERNELS.best();
     private Sheet sheet = new Sheet(0);
-    private int wanted;
     private int coded;
     private boolean hasClasses;
     private int planeCount;
@@ -48,9 +46,7 @@ public final class FrameRows implements RowSource {
     RowSource open(FrameReader frames, Slots slots, int steps, LineLoops loops) {
         this.loops = loops;
         this.slots = slots;
-        cells = frames.cells().words();
-        wanted = slots.ofSteps(steps);
-        missing.clear();
+        cells.clear(slots, frames.cells().words(), steps);
         for (LineBitmaps each : planes) {
             each.clear();
         }
@@ -60,7 +56,7 @@ public final class FrameRows implements RowSource {
         for (int left = steps; left != 0; left &= left - 1) {
             int step = Integer.numberOfTrailingZeros(left);
             if (frames.at(step).hasMissing()) {
-                missing.put(step, slots.steps(), frames.missing());
+                cells.putMissing(step, frames.missing());
             }
             if (frames.hasPlanes()) {
                 inPlanes |= 1 << step;
@@ -112,7 +108,7 @@ public final class FrameRows implements RowSource {
 
     public int bytesHeld() {
         return codes.bytesHeld()
-                + missing.bytesHeld()
+                + cells.bytesHeld()
                 + Arrays.stream(planes).mapToInt(LineBitmaps::bytesHeld).sum();
     }
 
@@ -128,7 +124,7 @@ public final class FrameRows implements RowSource {
 
     @Override
     public boolean mayHaveMissing() {
-        return missing.steps() != 0;
+        return cells.mayHaveMissing();
     }
 
     @Override
@@ -145,12 +141,7 @@ public final class FrameRows implements RowSource {
     @Override
     public void moveTo(int line, int[] valid) {
         this.line = line;
-        int fold = slots.fold();
-        loops.spread(cells, line * fold, fold, slots.steps(), wanted, valid, column);
-        if (missing.steps() != 0 && loops.hasAny(missing.rows(), line * slots.count())) {
-            loops.transpose(missing.rows(), line * slots.count(), scratch, words, 0);
-            loops.remove(words, slots.ofSteps(missing.steps()), valid, column);
-        }
+        cells.findValid(line, loops, valid, column);
     }
 
     @Override

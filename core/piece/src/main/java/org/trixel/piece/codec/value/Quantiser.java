@@ -1,6 +1,8 @@
 package org.trixel.piece.codec.value;
 
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.Packing;
+import org.trixel.piece.rows.Coding;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
 
@@ -72,6 +74,22 @@ record Quantiser(double offset, double step) {
             return found.gives(numbers, count, multiples) ? found : null;
         }
         return found;
+    }
+
+    /** Writes the numbers' multiples, and returns whether those give them all back. */
+    boolean divides(float[] numbers, int count, int[] multiples) {
+        double perStep = 1 / step;
+        for (int i = 0; i < count; i++) {
+            multiples[i] = (int) Math.rint((numbers[i] - offset) * perStep);
+        }
+        return gives(numbers, count, multiples);
+    }
+
+    /** Its bounds are yet to be found. */
+    Coding toCoding(int slots) {
+        int zero = (int) Math.rint(-offset / step);
+        boolean isZero = Float.floatToRawIntBits(numberOf(zero)) == 0;
+        return new Coding(slots, Coding.Kind.STEPPED, step, offset, Packing.NONE, 0, 0, 0, isZero ? zero : 0);
     }
 
     private boolean gives(float[] numbers, int count, int[] multiples) {

@@ -25,15 +25,15 @@ import org.trixel.piece.simd.LaneMasks;
  * call was not inlined.
  */
 final class VectorLineLoops extends LineLoops {
-    private static final int SIZE = INTS.length();
-    private static final int ALL = (1 << SIZE) - 1;
-    private static final int[] INDEXES = IntStream.range(0, SIZE).toArray();
+    static final int SIZE = INTS.length();
+    static final int ALL = (1 << SIZE) - 1;
+    static final int[] INDEXES = IntStream.range(0, SIZE).toArray();
 
     /**
-     * For each narrow width and each bit of a byte at which the first offset may start: a vector of the four bytes that
+     * For each width and each bit of a byte at which the first offset may start: a vector of the four bytes that
      * hold each offset, and one of the bit at which it starts in those.
      */
-    private static final int[] PLACES = IntStream.range(0, 32 * Byte.SIZE * 2 * SIZE)
+    static final int[] PLACES = IntStream.range(0, 33 * Byte.SIZE * 2 * SIZE)
             .map(i -> {
                 int bit = i / (2 * SIZE) / Byte.SIZE * (i % SIZE) + i / (2 * SIZE) % Byte.SIZE;
                 return i / SIZE % 2 == 0 ? (bit >> 3) * 0x01010101 + 0x03020100 : bit & 7;
