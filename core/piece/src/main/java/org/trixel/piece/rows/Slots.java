@@ -2,6 +2,8 @@ package org.trixel.piece.rows;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.stream.IntStream;
+
 /**
  * How a patch's rows and steps are dealt to the 32 bits of a word. A patch of few steps <i>folds</i> several rows into a
  * <i>line</i>, so that loops through the slots stay long. Row {@code r} of a line is at slots {@code r * steps} on.
@@ -12,6 +14,11 @@ import static com.google.common.base.Preconditions.checkArgument;
  */
 public record Slots(int steps, int visible) {
     public static final int MAX = Integer.SIZE;
+
+    /** By the number of steps, the word of the first step in every row. */
+    private static final int[] FIRST_STEPS = IntStream.rangeClosed(0, MAX)
+            .map(steps -> steps == 0 ? 0 : Integer.divideUnsigned(of(steps).all(), lowest(steps)))
+            .toArray();
 
     public Slots {
         checkArgument(steps >= 1 && steps <= MAX && (visible & ~lowest(steps)) == 0, "Bad steps: %s", steps);
@@ -24,12 +31,12 @@ public record Slots(int steps, int visible) {
 
     /** The rows in a line: the greatest power of two that fits. */
     public int fold() {
-        return Integer.highestOneBit(MAX / steps);
+        return MAX >> Integer.numberOfTrailingZeros(lines());
     }
 
     /** The lines in a patch. Line {@code n} begins with row {@code n * fold()}. */
     public int lines() {
-        return MAX / fold();
+        return Integer.highestOneBit(2 * steps - 1);
     }
 
     /** The slots in use, from 17 to 32. */
@@ -54,7 +61,7 @@ public record Slots(int steps, int visible) {
 
     /** The word of some stored steps, given as bits, in every row of a line. */
     public int ofSteps(int stored) {
-        return stored * Integer.divideUnsigned(all(), lowest(steps));
+        return stored * FIRST_STEPS[steps];
     }
 
     private static int lowest(int count) {

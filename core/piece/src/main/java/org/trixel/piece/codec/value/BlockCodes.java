@@ -68,13 +68,13 @@ final class BlockCodes {
 
     private void loadBitmaps(FrameReader frames) {
         CellMask cells = frames.cells();
-        layout.clear(slots, cells.words());
+        layout.clear(slots);
         missing.clear();
         Arrays.fill(missingBefore, 0);
         missingChanges = 0;
         hasZeros = false;
         for (int step = 0; step < slots.steps(); step++) {
-            layout.put(step, cells.words(), frames.at(step).missing(), (coded >>> step & 1) != 0);
+            layout.put(step, cells.words(), frames.at(step).missing(), frames.hasMissing() || missingChanges != 0, coded);
             hasZeros |= frames.hasZeros();
             if (!Arrays.equals(frames.missing(), missingBefore)) {
                 System.arraycopy(frames.missing(), 0, missingBefore, 0, missingBefore.length);

@@ -37,6 +37,8 @@ public final class BlockRows implements RowSource {
     private Sheet sheet = new Sheet(0);
     private int widthsStart;
     private int errorsStart;
+    private int end;
+    private boolean isMostWanted;
     private int column;
     private int line;
     private int decoded;
@@ -60,9 +62,9 @@ public final class BlockRows implements RowSource {
         this.slots = slots;
         this.loops = loops;
         lineLoops = LineLoops.KERNELS.best();
-        cursor.end = content.skip(0) + content.remaining();
-        cursor.bytes = BlockBuffer.withSpareBytes(content.array(), cursor.end);
-        ByteReader in = new ByteReader(cursor.bytes, content.skip(0), cursor.end);
+        end = content.skip(0) + content.remaining();
+        cursor.bytes = BlockBuffer.withSpareBytes(content.array(), end);
+        ByteReader in = new ByteReader(cursor.bytes, content.skip(0), end);
         header = StripHeader.read(slots, in);
         codings = new ArrayList<>(header.codings().size());
         int coded = 0;
@@ -78,13 +80,14 @@ public final class BlockRows implements RowSource {
         cursor.setForm(slots, layout.rows(), header.usesLeft(), header.shift());
         cursor.setWidths(header.widths());
         cursor.wanted = coded & slots.ofSteps(steps);
+        isMostWanted = 3 * Integer.bitCount(cursor.wanted) > slots.count();
         return this;
     }
 
     /** Only those bitmaps are stored that differ from the step before. */
     private void readMissing(ByteReader in, CellMask shape, int wanted, int coded) {
         cells.clear(slots, shape.words(), wanted);
-        layout.clear(slots, shape.words());
+        layout.clear(slots);
         Arrays.fill(missing, 0);
         int changing = header.hasMissing() ? StripHeader.readSteps(slots, in) : 0;
         for (int step = 0, form = BitmapCodec.EMPTY; step < slots.steps(); step++) {
@@ -95,7 +98,7 @@ public final class BlockRows implements RowSource {
             if (form != BitmapCodec.EMPTY && (wanted >>> step & 1) != 0) {
                 cells.putMissing(step, missing);
             }
-            layout.put(step, shape.words(), missing, (coded >>> step & 1) != 0);
+            layout.put(step, shape.words(), missing, (changing >>> step & 1) != 0, coded);
         }
     }
 
@@ -138,7 +141,7 @@ public final class BlockRows implements RowSource {
 
     @Override
     public void decode(int[] live) {
-        for (int strip = column / Sheet.LANES, end = strip + STRIPS; strip < end; strip++) {
+        for (int strip = column / Sheet.LANES; strip < column / Sheet.LANES + STRIPS; strip++) {
             live[strip] &= cursor.wanted;
         }
         int to = column * Slots.MAX;
@@ -147,18 +150,32 @@ public final class BlockRows implements RowSource {
             cursor.nextErrors = errorsStart;
             layout.fillAbove(codings, header.shift(), sheet.codes(), to);
         }
-        for (; decoded <= line; decoded++) {
-            layout.findChanges(decoded, lineLoops, changes, 0);
-            if (header.usesLeft()) {
-                Arrays.fill(cursor.carries, 0);
+        try {
+            for (; decoded <= line && cursor.nextErrors <= end; decoded++) {
+                decodeNext(to);
             }
-            for (int strip = 0; strip < STRIPS; strip++) {
-                int starts = layout.runStarts(decoded, changes[strip], header.pace());
-                loops.predict(cursor, decoded * cursor.count, strip * Sheet.LANES, starts, sheet.codes(), to + strip * Sheet.STRIP);
+        } catch (IndexOutOfBoundsException _) {
+            // The loops leave it to the JVM's own checks to stop them far beyond the end.
+            cursor.nextErrors = Integer.MAX_VALUE;
+        }
+        Corruption.check(
+                cursor.nextErrors <= end && cursor.nextWidth <= 2 * errorsStart, "strips are shorter than their cells");
+    }
+
+    private void decodeNext(int to) {
+        int at = decoded * cursor.count;
+        layout.findChanges(decoded, lineLoops, changes, 0);
+        if (header.usesLeft()) {
+            Arrays.fill(cursor.carries, 0);
+        }
+        for (int strip = 0; strip < STRIPS; strip++, to += Sheet.STRIP) {
+            int starts = layout.runStarts(changes[strip], header.pace());
+            int first = (char) (cursor.rows[at] >>> strip * Sheet.LANES);
+            if (changes[strip] == 0 && first == Character.MAX_VALUE && isMostWanted) {
+                loops.predictFull(cursor, at, strip * Sheet.LANES, starts, sheet.codes(), to);
+            } else if (changes[strip] != 0 || first != 0) {
+                loops.predict(cursor, at, strip * Sheet.LANES, starts, sheet.codes(), to);
             }
-            Corruption.check(
-                    cursor.nextErrors <= cursor.end && cursor.nextWidth <= 2 * errorsStart,
-                    "strips are shorter than their cells");
         }
     }
 
@@ -192,7 +209,7 @@ public final class BlockRows implements RowSource {
             }
         }
         Corruption.check(
-                cursor.nextErrors == cursor.end && cursor.nextWidth + 1 >> 1 == errorsStart,
+                cursor.nextErrors == end && cursor.nextWidth + 1 >> 1 == errorsStart,
                 "strips are longer than their cells");
         for (CodeRange range : ranges) {
             Corruption.check(range.fitsItsCoding(), "a code lies outside the bounds of its strips");

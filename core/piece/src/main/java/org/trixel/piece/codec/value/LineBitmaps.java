@@ -1,5 +1,6 @@
 package org.trixel.piece.codec.value;
 
+import java.util.Arrays;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.rows.Slots;
 
@@ -29,6 +30,15 @@ final class LineBitmaps {
         }
         rows = out;
         present |= 1 << step;
+    }
+
+    /** Puts the same bitmap at every step. */
+    @SuppressWarnings("ReferenceEquality") // Likewise.
+    void putAll(int steps, long[] bitmap) {
+        rows = rows == NONE ? new long[LENGTH] : rows;
+        for (int row = 0; row < BitStreams.WORDS; row++) {
+            Arrays.fill(rows, row * steps, (row + 1) * steps, bitmap[row]);
+        }
     }
 
     /** A bit for each step that was put. The rows of the others are undefined. */

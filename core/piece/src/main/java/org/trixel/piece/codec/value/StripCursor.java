@@ -26,9 +26,6 @@ final class StripCursor {
 
     int nextErrors;
 
-    /** Nothing beyond this is ever decoded, so loads stay within the block's spare bytes. */
-    int end;
-
     void setForm(Slots slots, long[] rows, boolean usesLeft, int shift) {
         this.rows = rows;
         this.usesLeft = usesLeft;
@@ -44,13 +41,13 @@ final class StripCursor {
     }
 
     int takeWidth() {
-        return widths[bytes[Math.min(nextWidth >> 1, end)] >> (nextWidth++ & 1) * 4 & 15];
+        return widths[bytes[nextWidth >> 1] >> (nextWidth++ & 1) * 4 & 15];
     }
 
-    /** Returns where so many bytes of errors start. Whoever began the line checks for an overrun. */
+    /** Returns where so many bytes of errors start. */
     int takeErrors(int length) {
         nextErrors += length;
-        return nextErrors <= end ? nextErrors - length : -1;
+        return nextErrors - length;
     }
 
     /** The slot with the row above. For a line's first row, that is the last row of the line before. */

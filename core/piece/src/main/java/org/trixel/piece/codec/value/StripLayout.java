@@ -19,27 +19,36 @@ final class StripLayout {
     private final long[] changes = new long[Slots.MAX];
     private Slots slots = Slots.of(1);
 
-    /** Whether every slot of a line has the same cells. */
-    private boolean isUniform;
+    // Whether all steps have the same cells, and all rows of a line at the first.
+    private boolean isSteady;
+    private boolean hasLikeRows;
 
-    void clear(Slots slots, long[] cells) {
+    void clear(Slots slots) {
         this.slots = slots;
-        isUniform = true;
-        for (int row = 0; row < cells.length && slots.fold() > 1; row++) {
-            isUniform &= cells[row] == cells[0];
-        }
     }
 
-    /** Takes the steps in order. One that is in no coding has no codes. */
-    void put(int step, long[] cells, long[] missing, boolean hasCodes) {
-        long differing = 0;
-        for (int row = 0; row < bitmap.length; row++) {
-            long some = hasCodes ? cells[row] & ~missing[row] : 0;
-            differing |= (step == 0 ? 0 : some ^ bitmap[row]) | (slots.fold() == 1 ? 0 : some ^ cells[row]);
-            bitmap[row] = some;
+    /**
+     * Takes the steps in order. One that is in no coding has no codes.
+     *
+     * @param isNew false only if the missing cells are those of the step before
+     */
+    void put(int step, long[] cells, long[] missing, boolean isNew, int codedSteps) {
+        boolean hasCodes = (codedSteps >>> step & 1) != 0;
+        if (step == 0 || isNew || hasCodes != ((codedSteps >>> step - 1 & 1) != 0)) {
+            long differing = 0;
+            for (int row = 0; row < BitStreams.WORDS; row++) {
+                long some = hasCodes ? cells[row] & ~missing[row] : 0;
+                differing |= some ^ bitmap[row];
+                bitmap[row] = some;
+            }
+            isSteady = step == 0 || isSteady && differing == 0;
         }
-        isUniform &= differing == 0;
-        coded.put(step, slots.steps(), bitmap);
+        if (step == 0) {
+            coded.putAll(slots.steps(), bitmap);
+            hasLikeRows = slots.fold() == 1 || Arrays.equals(bitmap, 1, bitmap.length, bitmap, 0, bitmap.length - 1);
+        } else if (!isSteady) {
+            coded.put(step, slots.steps(), bitmap);
+        }
     }
 
     /** The cells with a code, laid out as {@link LineBitmaps} has them. */
@@ -49,6 +58,7 @@ final class StripLayout {
 
     /** Writes a word for each strip of the slots whose cells are not those of the slot before. */
     void findChanges(int line, LineLoops loops, int[] starts, int first) {
+        boolean isUniform = isSteady && hasLikeRows;
         Arrays.fill(starts, first, first + STRIPS, isUniform ? 0 : -1);
         if (!isUniform) {
             long[] rows = rows();
@@ -59,9 +69,9 @@ final class StripLayout {
         }
     }
 
-    /** The slots that start a run. The first row has large errors, so it does not share a width with the second. */
-    int runStarts(int line, int changes, int pace) {
-        return (changes | StripHeader.RUN_STARTS[pace] | (line == 0 ? 1 << slots.steps() : 0)) & slots.all();
+    /** The slots that start a run. A line's second row does, since the block's first has larger errors than the rest. */
+    int runStarts(int changes, int pace) {
+        return (changes | StripHeader.RUN_STARTS[pace] | 1 << slots.steps()) & slots.all();
     }
 
     /** Fills four strips with what lies above the first row: the middle of each coding's codes. */

@@ -39,7 +39,7 @@ class StripLoops {
             int width = cursor.takeWidth();
             int length = Integer.bitCount(cells) * width + 7 >> 3;
             int start = cursor.takeErrors((end - first) * length);
-            for (int left = start < 0 ? 0 : cursor.wantedBetween(first, end); left != 0; left &= left - 1) {
+            for (int left = cursor.wantedBetween(first, end); left != 0; left &= left - 1) {
                 int slot = Integer.numberOfTrailingZeros(left);
                 int bit = (start + (slot - first) * length) * Byte.SIZE;
                 int above = to + cursor.above(slot) * LANES;
@@ -57,9 +57,14 @@ class StripLoops {
         }
     }
 
+    /** Likewise, if every cell has a code at every slot. It may decode slots that are not wanted too. */
+    void predictFull(StripCursor cursor, int at, int column, int starts, int[] sheet, int to) {
+        predict(cursor, at, column, starts, sheet, to);
+    }
+
     /**
      * Undoes {@link #predict} for the wanted slots of a strip, whose codes start at {@code from}. From there on it writes
-     * the errors of each slot's cells without gaps, and at a sixteenth of that, the bits that they need.
+     * the errors of each slot's cells without gaps and then zeros, and at a sixteenth of that, the bits that they need.
      */
     void findErrors(StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
         for (int left = cursor.wanted; left != 0; left &= left - 1) {
@@ -81,6 +86,7 @@ class StripLoops {
         int carried = cursor.usesLeft ? -1 : 0;
         int rise = cursor.carries[slot * LANES + CARRY];
         int needed = 0;
+        Arrays.fill(errors, first, first + LANES, 0);
         for (int lane = 0, next = first; lane < LANES; lane++) {
             int has = -(cells >>> lane & 1);
             int error = codes[first + lane] - sheet[above + lane] - (rise & carried) & has;
@@ -92,6 +98,22 @@ class StripLoops {
         }
         cursor.carries[slot * LANES + CARRY] = rise;
         widths[first / LANES] = (byte) (Integer.SIZE - Integer.numberOfLeadingZeros(needed));
+    }
+
+    /** Packs 16 errors of each of some slots, which start {@code length} bytes apart. It may overwrite 64 bytes more. */
+    void pack(int[] errors, int from, int slots, int width, int length, byte[] bytes, int to) {
+        long mask = (1L << width) - 1;
+        long half = 1L << width >> 1;
+        for (int slot = 0; slot < slots && width > 0; slot++, from += LANES, to += length) {
+            long word = 0;
+            // With the bits left over from before, two errors fit in a word at every legal width.
+            for (int lane = 0, bit = 0; lane < LANES; lane += 2, bit += 2 * width) {
+                word |= (errors[from + lane] + half & mask | (errors[from + lane + 1] + half & mask) << width) << (bit & 7);
+                LittleEndian.putLong(bytes, to + (bit >> 3), word);
+                int whole = (bit & 7) + 2 * width & -Byte.SIZE;
+                word = word >>> whole / 2 >>> whole / 2;
+            }
+        }
     }
 
     /** Shows a range the codes of a line at its coding's slots. */
@@ -124,8 +146,10 @@ class StripLoops {
                 cursor.wanted = -1 >>> 8 << form;
                 cursor.nextWidth = cursor.nextErrors = 0;
                 cursor.bytes[form] = (byte) (0x10 + form);
-                cursor.end = form == 0 ? 9 : 3000;
-                loops.predict(cursor, 0, form * LANES, form == 1 ? -1 : 0x11111119, sheet, 0);
+                int starts = (form == 1 ? -1 : 0x11111119) & slots[form & 1].all();
+                loops.predict(cursor, 0, form * LANES, starts, sheet, 0);
+                loops.predictFull(cursor, 0, 0, starts, sheet, 0);
+                loops.pack(errors, 0, form + 1, 3 + form, 9, widths, 0);
                 cursor.wanted &= slots[form & 1].all();
                 loops.findErrors(cursor, 0, form * LANES, codes, 0, sheet, errors, widths);
                 loops.include(ranges[form & 1], rows, 0, codes, 0);

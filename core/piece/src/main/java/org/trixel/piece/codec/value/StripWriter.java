@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
@@ -25,11 +26,11 @@ final class StripWriter {
     private static final Queue<StripWriter> IDLE = new ConcurrentLinkedQueue<>();
 
     // The share of its bytes that a form must save: prediction from the left, and each of the paces.
-    private static final double PRICE_OF_LEFT = 0.08;
-    private static final double[] PRICES_OF_PACES = {0, 0.03, 0.08};
+    private static final double PRICE_OF_LEFT = 0.06;
+    private static final double[] PRICES_OF_PACES = {0, 0.03, 0.1};
 
     /** What is left of those prices if the fewest bytes are wanted. */
-    private static final double THRIFT = 0.05;
+    private static final double THRIFT = 0.1;
 
     private final BlockCodes codes = new BlockCodes();
     private final StripCursor cursor = new StripCursor();
@@ -45,7 +46,7 @@ final class StripWriter {
     private final int[] counts = new int[Integer.SIZE + 1];
 
     private final ByteWriter out = new ByteWriter(256);
-    private final ByteWriter body = new ByteWriter(256);
+    private final byte[] body = new byte[errors.length * Integer.BYTES + BlockBuffer.SPARE_BYTES];
     private Slots slots = Slots.of(1);
 
     /** @param length that of the block which it is to beat */
@@ -80,7 +81,7 @@ final class StripWriter {
         out.clear();
         header.write(slots, out);
         codes.writeMissing(out);
-        writeRuns(header);
+        writeRuns(header, loops);
         return out.size() + ChecksummedBlock.TRAILER_BYTES >= length
                 ? Optional.empty()
                 : Optional.of(BlockParts.of(ChecksummedBlock.encodeUncompressed(out)).withBounds(header.bounds()));
@@ -125,7 +126,7 @@ final class StripWriter {
         int bits = 0;
         for (int line = stride - 1; line < slots.lines(); line += stride) {
             for (int strip = line * STRIPS; strip < (line + 1) * STRIPS; strip++) {
-                int starts = codes.layout().runStarts(line, changes[strip], pace);
+                int starts = codes.layout().runStarts(changes[strip], pace);
                 for (int first = 0, end; first < cursor.count; first = end) {
                     end = cursor.runEnd(starts, first);
                     int count = cellsOf(strip, first) * (end - first);
@@ -177,12 +178,12 @@ final class StripWriter {
         return need == 0 ? 0 : need + Integer.numberOfTrailingZeros(widths >>> need - 1);
     }
 
-    private void writeRuns(StripHeader header) {
+    private void writeRuns(StripHeader header, StripLoops loops) {
         byte[] names = new byte[slots.lines() * STRIPS * Slots.MAX / 2];
         int runs = 0;
-        body.clear();
+        int size = 0;
         for (int strip = 0; strip < slots.lines() * STRIPS; strip++) {
-            int starts = codes.layout().runStarts(strip / STRIPS, changes[strip], header.pace());
+            int starts = codes.layout().runStarts(changes[strip], header.pace());
             for (int first = 0, end; first < cursor.count; first = end) {
                 end = cursor.runEnd(starts, first);
                 int cells = cellsOf(strip, first);
@@ -190,32 +191,14 @@ final class StripWriter {
                     int width = roundUp(needOf(strip, first, end), header.widths());
                     names[runs >> 1] |= (byte) (Long.bitCount(header.widths() & (1L << width) - 1) << (runs & 1) * 4);
                     runs++;
-                    pack(strip * STRIP + first * LANES, end - first, cells, width);
+                    int length = cells * width + 7 >> 3;
+                    loops.pack(errors, strip * STRIP + first * LANES, end - first, width, length, body, size);
+                    size += (end - first) * length;
                 }
             }
         }
         out.writeVarint(runs + 1 >> 1);
         out.write(names, runs + 1 >> 1);
-        out.write(body.array(), body.size());
-    }
-
-    /** Two errors at a time: with the bits left over from before, those fit in a word at every legal width. */
-    private void pack(int from, int slotCount, int cells, int width) {
-        int length = cells * width + 7 >> 3;
-        int start = body.claim(slotCount * length);
-        byte[] bytes = body.array();
-        long mask = (1L << width) - 1;
-        long half = 1L << width >> 1;
-        for (int slot = 0; slot < slotCount; slot++, from += LANES, start += length) {
-            long word = 0;
-            for (int cell = 0, bit = 0; cell < cells; cell += 2) {
-                long second = cell + 1 < cells ? errors[from + cell + 1] + half & mask : 0;
-                word |= (errors[from + cell] + half & mask | second << width) << (bit & 7);
-                LittleEndian.putLong(bytes, start + (bit >> 3), word);
-                int used = (bit & 7) + 2 * width;
-                word = word >>> 1 >>> (used & -Byte.SIZE) - 1 | (used < Byte.SIZE ? word : 0);
-                bit += 2 * width;
-            }
-        }
+        out.write(body, size);
     }
 }
