@@ -85,7 +85,7 @@ final class HeaderReader {
                 isLong = bodyLength > MAX_BYTES_OF_FORMAT_3_READ_WHOLE;
                 LayoutByPatch.read(in, stepLists, end, bytes.length(), this::add);
             }
-            case V4 -> readPages(in, end);
+            case V4, V5 -> readPages(in, end);
         }
         return new PieceHeader(
                 stepLists,

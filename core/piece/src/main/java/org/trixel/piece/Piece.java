@@ -21,7 +21,10 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.value.FrameReader;
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.LittleEndian;
+import org.trixel.piece.codec.PieceFormat;
+import org.trixel.piece.codec.value.ValueBlock;
 
 /**
  * Reads a piece: the immutable, columnar file that holds the cells which one batch of an ingest gave one tile, with
@@ -178,6 +181,7 @@ public final class Piece {
                 }
                 writer.add(new EncodedPatch(entry.isOwned(), entry.shape(), steps, blocks));
             });
+            writer.needFormat(PieceFormat.numbered(LittleEndian.intAt(bytes, Integer.BYTES)));
         }
         MemoryAccount.current().add(MemoryUse.PIECES, writer.size());
         List<byte[]> parts = writer.toParts();
@@ -206,9 +210,7 @@ public final class Piece {
         }
         int frameCount = steps.entries().size();
         for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {
-            FrameReader frames = new FrameReader(
-                    entry.readBlock(bytes, block), frameCount, entry.shape().cells());
-            IntStream.range(0, frameCount).forEach(frame -> frames.at(frame).verify());
+            new ValueBlock(new BlockBuffer(entry.readBlock(bytes, block)), frameCount, entry.shape().cells()).verify();
         }
     }
 }

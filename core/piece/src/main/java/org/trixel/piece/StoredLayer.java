@@ -7,24 +7,23 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.StoredFrames;
+import org.trixel.piece.codec.value.ValueBlock;
 
 /**
  * Implements {@link Layer} over a block that has been read and checksummed. It maps each visible step to its frame, and
  * leaves the decoding to a {@link FrameReader}.
  */
 final class StoredLayer implements Layer {
-    private final FrameReader frames;
+    private final ValueBlock block;
     private final int[] frameOfStep;
     private final int bytesHeld;
-    private final CellMask cells;
     private final BlockBounds blockBounds;
 
-    StoredLayer(PatchShape shape, VisibleSteps steps, BlockBuffer block, BlockBounds bounds) {
-        this.cells = shape.cells();
+    StoredLayer(PatchShape shape, VisibleSteps steps, BlockBuffer buffer, BlockBounds bounds) {
         this.blockBounds = bounds;
-        this.frames = new FrameReader(block, steps.frameCount(), shape.cells());
+        this.block = new ValueBlock(buffer, steps.frameCount(), shape.cells());
         this.frameOfStep = steps.frames();
-        this.bytesHeld = 2048 + block.capacity();
+        this.bytesHeld = 2048 + block.bytesHeld();
     }
 
     @Override
@@ -34,9 +33,7 @@ final class StoredLayer implements Layer {
 
     @Override
     public int verify(int step) {
-        int length = at(step).verifyValues();
-        FrameBounds.verify(at(step), cells, blockBounds);
-        return length;
+        return block.verifyValues(frameOfStep[step], blockBounds);
     }
 
     @Override
@@ -111,12 +108,12 @@ final class StoredLayer implements Layer {
 
     @Override
     public StoredFrames frames() {
-        return new StoredFrames(frames, frameOfStep);
+        return new StoredFrames(block.frames(), frameOfStep);
     }
 
     @Override
     public boolean hasOnlyWholeNumbers(int step) {
-        return frames.hasOnlyWholeNumbers(frameOfStep[step]);
+        return block.frames().hasOnlyWholeNumbers(frameOfStep[step]);
     }
 
     @Override
@@ -145,6 +142,6 @@ final class StoredLayer implements Layer {
     }
 
     private FrameReader at(int step) {
-        return frames.at(frameOfStep[step]);
+        return block.at(frameOfStep[step]);
     }
 }

@@ -50,7 +50,7 @@ public final class BlockRows implements RowSource {
 
     /** Of such a content, from its header alone. */
     static BlockBounds boundsOf(ByteReader content, int frameCount) {
-        return StripHeader.read(Slots.of(frameCount), content).bounds();
+        return StripHeader.read(Slots.of(frameCount), content.copy()).bounds();
     }
 
     /** @param steps a bit for each stored step that is wanted */

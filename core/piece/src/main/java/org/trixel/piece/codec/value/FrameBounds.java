@@ -13,11 +13,7 @@ public final class FrameBounds {
     private FrameBounds() {}
 
     public static BlockBounds ofBlock(byte[] block, int frameCount, CellMask cells) {
-        BlockBuffer buffer = new BlockBuffer(block);
-        ByteReader content = ChecksummedBlock.open(buffer);
-        return BlockRows.reads(content)
-                ? BlockRows.boundsOf(content, frameCount)
-                : ofAll(new FrameReader(content, buffer, frameCount, cells, -1), frameCount, cells);
+        return new ValueBlock(new BlockBuffer(block), frameCount, cells).bounds();
     }
 
     static BlockBounds ofAll(FrameReader frames, int frameCount, CellMask cells) {

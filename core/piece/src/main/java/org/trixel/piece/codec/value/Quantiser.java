@@ -8,11 +8,11 @@ import org.trixel.piece.codec.ByteWriter;
 
 /**
  * The grid that some float32 values were rounded to before they were saved: each is {@code (float) (offset + multiple *
- * step)}. Fields that came through GRIB are like that, with a step that is a power of two times a power of ten. The
- * multiples take far fewer bits than the floats.
+ * step)}. Fields that came through GRIB are like that, with a step that is a power of two times a power of ten, or a
+ * third in their daily means. The multiples take far fewer bits than the floats.
  */
 record Quantiser(double offset, double step) {
-    private static final double[] POWERS_OF_TEN = {1, 0.1, 0.01, 0.001};
+    private static final double[] FACTORS = {1, 0.1, 0.01, 0.001, 1.0 / 3};
 
     /** The least gap between neighbours may be a few steps. */
     private static final int MAX_HALVINGS = 2;
@@ -41,7 +41,7 @@ record Quantiser(double offset, double step) {
         double gap = Float.intBitsToFloat(gapBits);
         double minStep = ((double) greatest - least) / Math.min(maxSteps, MAX_MULTIPLE);
         for (int halvings = 0; halvings <= MAX_HALVINGS && gap > 0; halvings++) {
-            for (double power : POWERS_OF_TEN) {
+            for (double power : FACTORS) {
                 double step = Math.scalb(power, Math.getExponent(gap / power * Math.sqrt(2)) - halvings);
                 Quantiser found = !(step > minStep) ? null : withStep(step, smallest, numbers, count, multiples);
                 if (found != null) {

@@ -27,7 +27,7 @@ import org.trixel.piece.rows.Slots;
  * Turns a block of strips back into the frames that an ingest makes of the same values. So only scans by rows need to know
  * of strips: whatever reads a step at a time, or slices and joins frames, goes through this.
  */
-public final class StripExpander {
+final class StripExpander {
     /** There is one for each busy thread. */
     private static final Queue<StripExpander> IDLE = new ConcurrentLinkedQueue<>();
 
@@ -51,7 +51,7 @@ public final class StripExpander {
     }
 
     /** As {@link BlockRows#verify}. */
-    public static BlockBounds verify(ByteReader content, int frameCount, CellMask cells) {
+    static BlockBounds verify(ByteReader content, int frameCount, CellMask cells) {
         Slots slots = Slots.of(frameCount);
         return with(expander -> {
             expander.rows.open(content, cells, slots, slots.visible());
