@@ -5,7 +5,6 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.YieldPoint;
-import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.value.ValueBlock;
 
@@ -34,7 +33,8 @@ public final class CellHashes {
         // Vector loops may write beyond the last cell.
         double[] values = new double[places.length + Long.SIZE];
         for (int block = shape.leadingBlocks(); block < patch.blockCount(); block++) {
-            ValueBlock frames = new ValueBlock(new BlockBuffer(patch.readBlock(piece, block)), frameCount, shape.cells());
+            ValueBlock frames =
+                    new ValueBlock(new BlockBuffer(patch.readBlock(piece, block)), frameCount, shape.cells());
             for (int frame = 0; frame < frameCount; frame++) {
                 if (verifiesValues) {
                     frames.verifyValues(frame, patch.bounds(piece, block));

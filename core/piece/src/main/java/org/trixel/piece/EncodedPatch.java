@@ -43,7 +43,8 @@ public record EncodedPatch(boolean isOwned, PatchShape shape, PatchSteps steps, 
 
     boolean hasStrips() {
         return shape instanceof GridShape
-                && blocks.stream().anyMatch(block -> ValueBlock.hasStrips(block.parts().getFirst()));
+                && blocks.stream()
+                        .anyMatch(block -> ValueBlock.hasStrips(block.parts().getFirst()));
     }
 
     /** The bytes of all its blocks. */

@@ -26,6 +26,11 @@ public non-sealed interface GridPatch extends Patch {
     /** The time of each step. Patches of one piece share this array if they can, and the caller must not change it. */
     long[] stepTimes();
 
+    /** False only if no layer is stored as strips, which are slow to read by {@link #layer}. It reads nothing. */
+    default boolean mayHaveStrips() {
+        return false;
+    }
+
     /** Those of {@link #rows}, for every layer. Known without reading any. */
     default Slots slots() {
         return Slots.of(stepCount());

@@ -92,6 +92,7 @@ final class HeaderReader {
                 patches,
                 isWhole,
                 magic == PieceHeader.UNCUT_MAGIC,
+                format == PieceFormat.V5,
                 end + pageBytesRead,
                 BYTES_PER_HEADER + held);
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -19,9 +18,9 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.BlockBounds;
+import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.ValueBlock;
@@ -153,7 +152,7 @@ public final class Piece {
             if (!steps.entries().isEmpty()) {
                 patches.add(
                         schema.geometry() instanceof RectilinearGrid grid
-                                ? new StoredGridPatch(bytes, entry, steps, grid)
+                                ? new StoredGridPatch(bytes, entry, steps, grid, header.mayHaveStrips())
                                 : new StoredPointPatch(bytes, entry, steps));
             }
         }
@@ -210,7 +209,11 @@ public final class Piece {
         }
         int frameCount = steps.entries().size();
         for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {
-            new ValueBlock(new BlockBuffer(entry.readBlock(bytes, block)), frameCount, entry.shape().cells()).verify();
+            new ValueBlock(
+                            new BlockBuffer(entry.readBlock(bytes, block)),
+                            frameCount,
+                            entry.shape().cells())
+                    .verify();
         }
     }
 }

@@ -11,6 +11,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ChecksummedBlock;
 
 /**
@@ -18,7 +19,7 @@ import org.trixel.piece.codec.ChecksummedBlock;
  * ingests are compacted, so that scans open fewer pieces.
  *
  * <p>Steps of the same cells are joined into patches as long as a bulk ingest's; a granule's patches stay as they are.
- * No value is encoded again, and the same pieces in the same order give the same bytes. It holds the result and one
+ * The same pieces, in the same order and style, give the same bytes. It holds the result and one
  * layer of one patch in memory, and charges the current {@link MemoryAccount}. A result too long for a
  * {@link DerivedPiece} is refused. Not thread-safe.
  */
@@ -77,8 +78,8 @@ public final class PieceCompactor {
     }
 
     /** Call it once, at the end. The piece may have no patch. */
-    public byte[] toBytes() {
-        stacks.values().forEach(stack -> stack.writeTo(compacted));
+    public byte[] toBytes(BlockStyle style) {
+        stacks.values().forEach(stack -> stack.writeTo(compacted, style));
         return compacted.toBytes();
     }
 

@@ -30,7 +30,8 @@ public final class PieceExcerpt {
                 byte[] stored = slicer.blockOf(entry.shape().cells().words(), steps, block);
                 // A client may be of a release that does not read strips.
                 byte[] bytes = patch instanceof GridPatch
-                        ? ValueBlock.withoutStrips(stored, steps.length, entry.shape().cells())
+                        ? ValueBlock.withoutStrips(
+                                stored, steps.length, entry.shape().cells())
                         : stored;
                 MemoryAccount.current().add(MemoryUse.PIECES, 2L * bytes.length);
                 blocks.add(BlockParts.of(bytes).withBounds(entry.bounds(slicer.patch().bytes, block)));

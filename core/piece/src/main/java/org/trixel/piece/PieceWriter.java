@@ -1,7 +1,6 @@
 package org.trixel.piece;
 
 import com.google.common.collect.Comparators;
-import org.trixel.piece.codec.PieceFormat;
 import com.google.common.primitives.Bytes;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Serialises {@link EncodedPatch}es as one piece: a header that lists them, and then their blocks. It keeps references

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
@@ -38,11 +39,11 @@ final class StepStack {
         steps.addAll(more);
     }
 
-    void writeTo(DerivedPiece piece) {
+    void writeTo(DerivedPiece piece, BlockStyle style) {
         for (List<Step> generation : generations()) {
             int patches = Math.ceilDiv(generation.size(), Patch.MAX_STEPS);
             Lists.partition(generation, Math.ceilDiv(generation.size(), patches))
-                    .forEach(run -> piece.add(join(run, piece)));
+                    .forEach(run -> piece.add(join(run, piece, style)));
         }
     }
 
@@ -65,13 +66,13 @@ final class StepStack {
         return generations;
     }
 
-    static EncodedPatch join(List<Step> run, DerivedPiece piece) {
+    static EncodedPatch join(List<Step> run, DerivedPiece piece, BlockStyle style) {
         Source first = run.getFirst().source();
         PatchEntry like = first.patch();
         List<byte[]> blocks = new ArrayList<>();
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(piece.count(
-                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block)));
+                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block, style)));
         }
         return EncodedPatch.of(
                 like.isOwned(),
@@ -80,15 +81,15 @@ final class StepStack {
                 blocks);
     }
 
-    private static byte[] layer(List<Step> run, int block) {
+    private static byte[] layer(List<Step> run, int block, BlockStyle style) {
         IdentityHashMap<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
                         .at(step.frame()))
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
-        return ByteAlignedCodes.toBlock(
-                        frames, run.getFirst().source().patch().shape().cells())
+        PatchShape shape = run.getFirst().source().patch().shape();
+        return ByteAlignedCodes.toBlock(frames, shape.cells(), style.forRectangles(shape instanceof GridShape))
                 .join();
     }
 

@@ -13,14 +13,17 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
     private final RectilinearGrid grid;
     private final GridShape shape;
     private final Box extent;
+    private final boolean mayHaveStrips;
 
     /**
      * For each cell, its row in the rectangle times {@link #COLUMNS} plus its column there. A whole tile's may not fit.
      */
     private @Nullable SoftReference<short[]> places;
 
-    StoredGridPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps, RectilinearGrid grid) {
+    StoredGridPatch(
+            PieceBytes bytes, PatchEntry entry, VisibleSteps steps, RectilinearGrid grid, boolean mayHaveStrips) {
         super(bytes, entry, steps);
+        this.mayHaveStrips = mayHaveStrips;
         this.grid = grid;
         this.shape = (GridShape) entry.shape();
         this.extent = shape.box().extentOn(grid);
@@ -80,6 +83,11 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
     public RowSource rows(int layer, int wanted, RowBuffer buffer) {
         readLayer(layer, buffer.block());
         return buffer.open(slots(), wanted, shape.cells());
+    }
+
+    @Override
+    public boolean mayHaveStrips() {
+        return mayHaveStrips;
     }
 
     @Override

@@ -3,8 +3,6 @@ package org.trixel.piece;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.bitmap.CellMask;
-import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.StoredFrames;
 import org.trixel.piece.codec.value.ValueBlock;

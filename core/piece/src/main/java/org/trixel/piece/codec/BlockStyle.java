@@ -7,7 +7,7 @@ package org.trixel.piece.codec;
  * @param allowsStrips which only readers of piece format 5 know
  */
 public record BlockStyle(boolean wantsFewestBytes, boolean allowsStrips) {
-    /** For blocks that are never stored, and for the writer that knows no better. */
+    /** Frames, in piece format 4. */
     public static final BlockStyle PLAIN = new BlockStyle(false, false);
 
     /**
@@ -21,6 +21,9 @@ public record BlockStyle(boolean wantsFewestBytes, boolean allowsStrips) {
     /** The format of the catalog from which every node reads piece format 5. */
     private static final int FIRST_FORMAT_WITH_STRIPS = 9;
 
+    /** For blocks that only this release will read. */
+    public static final BlockStyle NEWEST = of(Integer.MAX_VALUE);
+
     /** For blocks that are to be stored in a federation whose catalog has this format. */
     public static BlockStyle of(int catalogFormat) {
         return new BlockStyle(false, WRITES_STRIPS && catalogFormat >= FIRST_FORMAT_WITH_STRIPS);
@@ -30,8 +33,8 @@ public record BlockStyle(boolean wantsFewestBytes, boolean allowsStrips) {
         return new BlockStyle(isWanted, allowsStrips);
     }
 
-    /** Points have no row above to be predicted from. */
-    public BlockStyle withoutStrips() {
-        return new BlockStyle(wantsFewestBytes, false);
+    /** Strips are only for the rectangles of a grid. */
+    public BlockStyle forRectangles(boolean areRectangles) {
+        return new BlockStyle(wantsFewestBytes, allowsStrips && areRectangles);
     }
 }

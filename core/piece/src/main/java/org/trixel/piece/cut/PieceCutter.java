@@ -9,8 +9,10 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
+import org.trixel.piece.codec.BlockStyle;
 
 /**
  * Partitions the cells of one ingest by tile, and encodes them as {@link Batch}es of pieces, with the dataset's
@@ -36,22 +38,37 @@ public final class PieceCutter implements AutoCloseable {
      *     one layer as it is read. Without scratch space, it also bounds how many steps a patch can have.
      */
     public PieceCutter(Dataset dataset, Tiling tiling, long budgetBytes, Consumer<Batch> sink) {
-        this(dataset, tiling, budgetBytes, CutterLimits.NONE, batch -> {
+        this(dataset, tiling, budgetBytes, CutterLimits.NONE, BlockStyle.NEWEST, batch -> {
             // It is all on the heap, so it stays readable for as long as the sink keeps it.
             batch.close();
             sink.accept(batch);
         });
     }
 
-    /** @param sink closes each batch when it has done with it */
+    /** For pieces that only this release will read. */
     public PieceCutter(
             Dataset dataset, Tiling tiling, long budgetBytes, CutterLimits cutterLimits, Consumer<Batch> sink) {
+        this(dataset, tiling, budgetBytes, cutterLimits, BlockStyle.NEWEST, sink);
+    }
+
+    /** @param sink closes each batch when it has done with it */
+    public PieceCutter(
+            Dataset dataset,
+            Tiling tiling,
+            long budgetBytes,
+            CutterLimits cutterLimits,
+            BlockStyle style,
+            Consumer<Batch> sink) {
         this.dataset = dataset;
         this.units = new UnitList(dataset.schema());
         HaloCost cost = new HaloCost(dataset.schema(), dataset.ingestHalo(), tiling);
         cost.checkPiecesOfAStep();
-        CutBudget budget =
-                new CutBudget(budgetBytes, dataset.schema().layerCount(), (int) cost.encodedCopies(), cutterLimits);
+        CutBudget budget = new CutBudget(
+                budgetBytes,
+                dataset.schema().layerCount(),
+                (int) cost.encodedCopies(),
+                cutterLimits,
+                style.withFewestBytes(dataset.tileSize() != TileSize.BASE));
         this.staging = new StagingArea(
                 budget, new BatchPlanner(budget, dataset.schema().isTimeless(), sink));
         this.unitCutter = newUnitCutter(tiling, budget);

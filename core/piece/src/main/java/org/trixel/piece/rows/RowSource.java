@@ -36,11 +36,16 @@ public interface RowSource {
      */
     void start(Sheet sheet, int column);
 
-    /**
-     * Moves on to any later line, and sets each of the patch's 64 columns in {@code valid} to a word of the slots at
-     * which the patch has that cell, with a value.
-     */
-    void moveTo(int line, int[] valid);
+    /** Moves on to any later line. */
+    void moveTo(int line);
+
+    /** Sets each of the patch's 64 columns to a word of the line's slots at which it has that cell, with a value. */
+    void findValid(int[] valid);
+
+    default void moveTo(int line, int[] valid) {
+        moveTo(line);
+        findValid(valid);
+    }
 
     /**
      * Decodes the line into the sheet, at most once. A valid cell then has its code there if its slot is still live,

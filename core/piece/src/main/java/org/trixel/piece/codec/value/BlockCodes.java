@@ -29,7 +29,6 @@ final class BlockCodes {
     private final FrameRows rows = new FrameRows();
     private final StripLayout layout = new StripLayout();
     private final Sheet sheet = new Sheet(Slots.MAX * Long.SIZE);
-    private final int[] valid = new int[Slots.MAX * Long.SIZE];
     private final int[] live = new int[Slots.MAX * STRIPS];
     private final ByteWriter missing = new ByteWriter(256);
     private final long[] missingBefore = new long[BitStreams.WORDS];
@@ -74,7 +73,8 @@ final class BlockCodes {
         missingChanges = 0;
         hasZeros = false;
         for (int step = 0; step < slots.steps(); step++) {
-            layout.put(step, cells.words(), frames.at(step).missing(), frames.hasMissing() || missingChanges != 0, coded);
+            layout.put(
+                    step, cells.words(), frames.at(step).missing(), frames.hasMissing() || missingChanges != 0, coded);
             hasZeros |= frames.hasZeros();
             if (!Arrays.equals(frames.missing(), missingBefore)) {
                 System.arraycopy(frames.missing(), 0, missingBefore, 0, missingBefore.length);
@@ -90,7 +90,7 @@ final class BlockCodes {
     private void loadLine(RowSource source, int line) {
         Arrays.fill(live, line * STRIPS, (line + 1) * STRIPS, -1);
         source.start(sheet, line * Long.SIZE);
-        source.moveTo(line, valid);
+        source.moveTo(line);
         source.decode(live);
         for (int strip = line * STRIPS; strip < (line + 1) * STRIPS && hasZeros; strip++) {
             for (Coding coding : codings) {

@@ -134,8 +134,12 @@ public final class BlockRows implements RowSource {
     }
 
     @Override
-    public void moveTo(int line, int[] valid) {
+    public void moveTo(int line) {
         this.line = line;
+    }
+
+    @Override
+    public void findValid(int[] valid) {
         cells.findValid(line, lineLoops, valid, column);
     }
 

@@ -45,6 +45,14 @@ final class CodeRange {
     Coding narrowed() {
         int gap = coding.kind() == Coding.Kind.FLOAT ? belowGap + 1 : 0;
         return new Coding(
-                coding.slots(), coding.kind(), coding.step(), coding.origin(), coding.packing(), least, greatest, gap, coding.zero());
+                coding.slots(),
+                coding.kind(),
+                coding.step(),
+                coding.origin(),
+                coding.packing(),
+                least,
+                greatest,
+                gap,
+                coding.zero());
     }
 }

@@ -139,8 +139,12 @@ public final class FrameRows implements RowSource {
     }
 
     @Override
-    public void moveTo(int line, int[] valid) {
+    public void moveTo(int line) {
         this.line = line;
+    }
+
+    @Override
+    public void findValid(int[] valid) {
         cells.findValid(line, loops, valid, column);
     }
 

@@ -39,7 +39,7 @@ final class LineCells {
         }
     }
 
-    /** As {@link org.trixel.piece.rows.RowSource#moveTo}. */
+    /** As {@link org.trixel.piece.rows.RowSource#findValid}. */
     void findValid(int line, LineLoops loops, int[] valid, int column) {
         loops.spread(cells, line * slots.fold(), slots.fold(), slots.steps(), wanted, valid, column);
         if (mayHaveMissing() && loops.hasAny(missing.rows(), line * slots.count())) {

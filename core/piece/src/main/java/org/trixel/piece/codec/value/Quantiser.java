@@ -2,9 +2,9 @@ package org.trixel.piece.codec.value;
 
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
-import org.trixel.piece.rows.Coding;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.rows.Coding;
 
 /**
  * The grid that some float32 values were rounded to before they were saved: each is {@code (float) (offset + multiple *

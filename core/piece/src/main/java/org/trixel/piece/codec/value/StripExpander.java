@@ -84,12 +84,11 @@ final class StripExpander {
 
     /** Leaves each step's codes in the order of its cells. */
     private void decode(Slots slots, long[] cells, int steps) {
-        int[] valid = new int[Long.SIZE];
         int[] live = new int[STRIPS];
         rows.start(sheet, 0);
         for (int row = 0, rank = 0; row < BitStreams.WORDS; rank += Long.bitCount(cells[row++])) {
             if (row % slots.fold() == 0) {
-                rows.moveTo(row / slots.fold(), valid);
+                rows.moveTo(row / slots.fold());
                 rows.decode(live);
             }
             for (int left = steps; left != 0; left &= left - 1) {
@@ -125,7 +124,8 @@ final class StripExpander {
         }
         int largest = 1 << Float.PRECISION;
         if (coding.kind() == Kind.WHOLE
-                && (Math.min(coding.least(), coding.zero()) < -largest || Math.max(coding.greatest(), coding.zero()) > largest)) {
+                && (Math.min(coding.least(), coding.zero()) < -largest
+                        || Math.max(coding.greatest(), coding.zero()) > largest)) {
             Arrays.setAll(doubles, cell -> codes[from + cell]);
             rows.forEachMissing(step, cell -> doubles[cell] = Double.NaN);
             return encoder.encode(new LayerValues.Doubles(doubles, coding.packing()), IN_ORDER, cells);

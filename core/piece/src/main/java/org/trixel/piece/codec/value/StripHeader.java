@@ -46,7 +46,10 @@ record StripHeader(
 
     void write(Slots slots, ByteWriter out) {
         out.writeLowBytes(0, 2);
-        out.writeByte((usesLeft ? USES_LEFT : 0) | (hasZeros ? HAS_ZEROS : 0) | (hasMissing ? HAS_MISSING : 0) | pace << PACE_SHIFT);
+        out.writeByte((usesLeft ? USES_LEFT : 0)
+                | (hasZeros ? HAS_ZEROS : 0)
+                | (hasMissing ? HAS_MISSING : 0)
+                | pace << PACE_SHIFT);
         out.writeByte(shift);
         out.writeInt(widths);
         out.writeByte(codings.size());
@@ -87,7 +90,13 @@ record StripHeader(
             codings.add(readCoding(slots.ofSteps(steps), in));
         }
         return new StripHeader(
-                (form & USES_LEFT) != 0, form >> PACE_SHIFT, (form & HAS_ZEROS) != 0, (form & HAS_MISSING) != 0, shift, widths, codings);
+                (form & USES_LEFT) != 0,
+                form >> PACE_SHIFT,
+                (form & HAS_ZEROS) != 0,
+                (form & HAS_MISSING) != 0,
+                shift,
+                widths,
+                codings);
     }
 
     /** Reads a bit for each step. */

@@ -66,14 +66,23 @@ class StripLoops {
      * Undoes {@link #predict} for the wanted slots of a strip, whose codes start at {@code from}. From there on it writes
      * the errors of each slot's cells without gaps and then zeros, and at a sixteenth of that, the bits that they need.
      */
-    void findErrors(StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
+    void findErrors(
+            StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
         for (int left = cursor.wanted; left != 0; left &= left - 1) {
             findErrorsOf(cursor, Integer.numberOfTrailingZeros(left), at, column, codes, from, sheet, errors, widths);
         }
     }
 
     static void findErrorsOf(
-            StripCursor cursor, int slot, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
+            StripCursor cursor,
+            int slot,
+            int at,
+            int column,
+            int[] codes,
+            int from,
+            int[] sheet,
+            int[] errors,
+            byte[] widths) {
         int cells = (char) (cursor.rows[at + slot] >>> column);
         int first = from + slot * LANES;
         if (cells == 0) {
@@ -108,7 +117,8 @@ class StripLoops {
             long word = 0;
             // With the bits left over from before, two errors fit in a word at every legal width.
             for (int lane = 0, bit = 0; lane < LANES; lane += 2, bit += 2 * width) {
-                word |= (errors[from + lane] + half & mask | (errors[from + lane + 1] + half & mask) << width) << (bit & 7);
+                word |= (errors[from + lane] + half & mask | (errors[from + lane + 1] + half & mask) << width)
+                        << (bit & 7);
                 LittleEndian.putLong(bytes, to + (bit >> 3), word);
                 int whole = (bit & 7) + 2 * width & -Byte.SIZE;
                 word = word >>> whole / 2 >>> whole / 2;

@@ -13,7 +13,6 @@ import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.rows.Slots;
 
 /**
@@ -67,8 +66,10 @@ final class StripWriter {
         }
         double thrift = wantsFewestBytes ? THRIFT : 1;
         // Every eighth step chooses the predictor.
-        int sample = codes.codedSlots() & slots.ofSteps(0x01010101 << Integer.numberOfTrailingZeros(codes.codedSlots()) & slots.ofRow(0));
-        boolean usesLeft = findErrors(true, sample, loops) * (1 + thrift * PRICE_OF_LEFT) < findErrors(false, sample, loops);
+        int sample = codes.codedSlots()
+                & slots.ofSteps(0x01010101 << Integer.numberOfTrailingZeros(codes.codedSlots()) & slots.ofRow(0));
+        boolean usesLeft =
+                findErrors(true, sample, loops) * (1 + thrift * PRICE_OF_LEFT) < findErrors(false, sample, loops);
         if (usesLeft || sample != codes.codedSlots()) {
             findErrors(usesLeft, codes.codedSlots(), loops);
         }
@@ -84,7 +85,8 @@ final class StripWriter {
         writeRuns(header, loops);
         return out.size() + ChecksummedBlock.TRAILER_BYTES >= length
                 ? Optional.empty()
-                : Optional.of(BlockParts.of(ChecksummedBlock.encodeUncompressed(out)).withBounds(header.bounds()));
+                : Optional.of(
+                        BlockParts.of(ChecksummedBlock.encodeUncompressed(out)).withBounds(header.bounds()));
     }
 
     /** Returns the bits that they need, were each slot to have its own width. */
@@ -98,7 +100,8 @@ final class StripWriter {
             Arrays.fill(cursor.carries, 0);
             for (int strip = 0; strip < STRIPS; strip++) {
                 int from = (line * STRIPS + strip) * STRIP;
-                loops.findErrors(cursor, line * slots.count(), strip * LANES, codes.sheet(), from, above, errors, needs);
+                loops.findErrors(
+                        cursor, line * slots.count(), strip * LANES, codes.sheet(), from, above, errors, needs);
             }
         }
         int bits = 0;

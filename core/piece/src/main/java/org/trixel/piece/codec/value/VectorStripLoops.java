@@ -22,9 +22,9 @@ import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.rows.Slots;
 
@@ -49,8 +49,9 @@ final class VectorStripLoops extends StripLoops {
     private static final int MIN_PACKED_WIDTH = 4;
 
     /** By a width's lowest two bits, the bit of a byte at which each pair starts. */
-    private static final long[] PAIR_STARTS =
-            LongStream.range(0, 2 * SIZE).map(i -> i / (SIZE / 2) * 2 * (i % (SIZE / 2)) & 7).toArray();
+    private static final long[] PAIR_STARTS = LongStream.range(0, 2L * SIZE)
+            .map(i -> i / (SIZE / 2) * 2 * (i % (SIZE / 2)) & 7)
+            .toArray();
 
     private static final byte[] SCATTERS = new byte[(Integer.SIZE + 1) * 2 * BYTES.length()];
 
@@ -62,14 +63,14 @@ final class VectorStripLoops extends StripLoops {
 
     @Override
     void predict(StripCursor cursor, int at, int column, int starts, int[] sheet, int to) {
-// For the prefix sum: the second half of each group of lanes adds the last lane of the first half.
-IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
-IntVector beforeTwo = lanes.and(~3).or(1);
-IntVector beforeFour = lanes.and(~7).or(3);
-IntVector beforeEight = IntVector.broadcast(INTS, 7);
-VectorMask<Integer> inSecondTwo = lanes.compare(GT, beforeTwo);
-VectorMask<Integer> inSecondFour = lanes.compare(GT, beforeFour);
-VectorMask<Integer> inSecondEight = lanes.compare(GT, beforeEight);
+        // For the prefix sum: the second half of each group of lanes adds the last lane of the first half.
+        IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
+        IntVector beforeTwo = lanes.and(~3).or(1);
+        IntVector beforeFour = lanes.and(~7).or(3);
+        IntVector beforeEight = IntVector.broadcast(INTS, 7);
+        VectorMask<Integer> inSecondTwo = lanes.compare(GT, beforeTwo);
+        VectorMask<Integer> inSecondFour = lanes.compare(GT, beforeFour);
+        VectorMask<Integer> inSecondEight = lanes.compare(GT, beforeEight);
         for (int first = 0, end; first < cursor.count; first = end) {
             end = cursor.runEnd(starts, first);
             int cells = (char) (cursor.rows[at + first] >>> column);
@@ -108,12 +109,14 @@ VectorMask<Integer> inSecondEight = lanes.compare(GT, beforeEight);
                             .and(mask)
                             .sub(half);
                     if (cursor.usesLeft) {
-                        rise = rise.add(rise.reinterpretAsLongs().lanewise(LSHL, Integer.SIZE).reinterpretAsInts());
-rise = rise.add(beforeTwo.selectFrom(rise), inSecondTwo);
-rise = rise.add(beforeFour.selectFrom(rise), inSecondFour);
-if (SIZE == LANES) {
-rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
-}
+                        rise = rise.add(rise.reinterpretAsLongs()
+                                .lanewise(LSHL, Integer.SIZE)
+                                .reinterpretAsInts());
+                        rise = rise.add(beforeTwo.selectFrom(rise), inSecondTwo);
+                        rise = rise.add(beforeFour.selectFrom(rise), inSecondFour);
+                        if (SIZE == LANES) {
+                            rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
+                        }
                         rise = rise.add(cursor.carries[slot * LANES + CARRY]);
                         rise.intoArray(cursor.carries, slot * LANES + CARRIES);
                     }
@@ -127,14 +130,14 @@ rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
 
     @Override
     void predictFull(StripCursor cursor, int at, int column, int starts, int[] sheet, int to) {
-// For the prefix sum: the second half of each group of lanes adds the last lane of the first half.
-IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
-IntVector beforeTwo = lanes.and(~3).or(1);
-IntVector beforeFour = lanes.and(~7).or(3);
-IntVector beforeEight = IntVector.broadcast(INTS, 7);
-VectorMask<Integer> inSecondTwo = lanes.compare(GT, beforeTwo);
-VectorMask<Integer> inSecondFour = lanes.compare(GT, beforeFour);
-VectorMask<Integer> inSecondEight = lanes.compare(GT, beforeEight);
+        // For the prefix sum: the second half of each group of lanes adds the last lane of the first half.
+        IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
+        IntVector beforeTwo = lanes.and(~3).or(1);
+        IntVector beforeFour = lanes.and(~7).or(3);
+        IntVector beforeEight = IntVector.broadcast(INTS, 7);
+        VectorMask<Integer> inSecondTwo = lanes.compare(GT, beforeTwo);
+        VectorMask<Integer> inSecondFour = lanes.compare(GT, beforeFour);
+        VectorMask<Integer> inSecondEight = lanes.compare(GT, beforeEight);
         byte[] bytes = cursor.bytes;
         int[] carries = cursor.carries;
         boolean usesLeft = cursor.usesLeft;
@@ -144,26 +147,32 @@ VectorMask<Integer> inSecondEight = lanes.compare(GT, beforeEight);
         long ends = Integer.toUnsignedLong(starts) - 1 | 1L << cursor.count;
         for (int next = to; ends != 0; ends &= ends - 1) {
             int width = cursor.takeWidth() & 63;
-            ByteVector sources = IntVector.fromArray(INTS, RUNS, width * 4 * SIZE).reinterpretAsBytes();
+            ByteVector sources =
+                    IntVector.fromArray(INTS, RUNS, width * 4 * SIZE).reinterpretAsBytes();
             IntVector downs = IntVector.fromArray(INTS, RUNS, (width * 4 + 1) * SIZE);
-            IntVector mask = IntVector.fromArray(INTS, RUNS, (width * 4 + 2) * SIZE).lanewise(LSHL, shift);
-            IntVector half = IntVector.fromArray(INTS, RUNS, (width * 4 + 3) * SIZE).lanewise(LSHL, shift);
+            IntVector mask =
+                    IntVector.fromArray(INTS, RUNS, (width * 4 + 2) * SIZE).lanewise(LSHL, shift);
+            IntVector half =
+                    IntVector.fromArray(INTS, RUNS, (width * 4 + 3) * SIZE).lanewise(LSHL, shift);
             toAbove = next == to + cursor.steps * LANES ? -cursor.steps * LANES : toAbove;
             int end = to + Long.numberOfTrailingZeros(ends) * LANES;
             do {
-                IntVector bits = sources.selectFrom(ByteVector.fromArray(BYTES, bytes, in)).reinterpretAsInts();
+                IntVector bits = sources.selectFrom(ByteVector.fromArray(BYTES, bytes, in))
+                        .reinterpretAsInts();
                 IntVector rise = (SIZE == LANES
                                 ? bits.lanewise(ROL, shift.sub(downs))
                                 : bits.lanewise(LSHR, downs).lanewise(LSHL, shift))
                         .and(mask)
                         .sub(half);
                 if (usesLeft) {
-                    rise = rise.add(rise.reinterpretAsLongs().lanewise(LSHL, Integer.SIZE).reinterpretAsInts());
-rise = rise.add(beforeTwo.selectFrom(rise), inSecondTwo);
-rise = rise.add(beforeFour.selectFrom(rise), inSecondFour);
-if (SIZE == LANES) {
-rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
-}
+                    rise = rise.add(rise.reinterpretAsLongs()
+                            .lanewise(LSHL, Integer.SIZE)
+                            .reinterpretAsInts());
+                    rise = rise.add(beforeTwo.selectFrom(rise), inSecondTwo);
+                    rise = rise.add(beforeFour.selectFrom(rise), inSecondFour);
+                    if (SIZE == LANES) {
+                        rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
+                    }
                     rise = rise.add(carries[next - to | CARRY]);
                     rise.intoArray(carries, next - to | CARRIES);
                 }
@@ -191,7 +200,9 @@ rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
         long mask = (1L << width) - 1;
         for (int slot = 0; slot < slots; slot++, to += length) {
             for (int lane = 0; lane < LANES; lane += SIZE, from += SIZE) {
-                LongVector pairs = IntVector.fromArray(INTS, errors, from).add(1 << width - 1).reinterpretAsLongs();
+                LongVector pairs = IntVector.fromArray(INTS, errors, from)
+                        .add(1 << width - 1)
+                        .reinterpretAsLongs();
                 ByteVector joined = pairs.and(mask)
                         .or(pairs.lanewise(LSHR, Integer.SIZE - width).and(mask << width))
                         .lanewise(LSHL, ups)
@@ -217,7 +228,8 @@ rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
 
     /** Strips with gaps lie only at edges and coasts, and are left to the scalar loop. */
     @Override
-    void findErrors(StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
+    void findErrors(
+            StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
         for (int left = cursor.wanted; left != 0; left &= left - 1) {
             int slot = Integer.numberOfTrailingZeros(left);
             if ((char) (cursor.rows[at + slot] >>> column) != Character.MAX_VALUE) {
@@ -227,17 +239,20 @@ rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
             int needed = 0;
             for (int lane = 0; lane < LANES; lane += SIZE) {
                 IntVector code = IntVector.fromArray(INTS, codes, from + slot * LANES + lane);
-                IntVector error = code.sub(IntVector.fromArray(INTS, sheet, column * Slots.MAX + cursor.above(slot) * LANES + lane));
+                IntVector error = code.sub(
+                        IntVector.fromArray(INTS, sheet, column * Slots.MAX + cursor.above(slot) * LANES + lane));
                 code.intoArray(sheet, column * Slots.MAX + slot * LANES + lane);
                 if (cursor.usesLeft) {
                     IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
-                    IntVector western = lanes.sub(1).selectFrom(error).blend(cursor.carries[slot * LANES + CARRY], lanes.eq(0));
+                    IntVector western =
+                            lanes.sub(1).selectFrom(error).blend(cursor.carries[slot * LANES + CARRY], lanes.eq(0));
                     error.intoArray(cursor.carries, slot * LANES + CARRIES);
                     error = error.sub(western);
                 }
                 error = error.lanewise(ASHR, cursor.shift);
                 error.intoArray(errors, from + slot * LANES + lane);
-                needed |= error.add(error).lanewise(XOR, error.lanewise(ASHR, 31)).reduceLanes(OR);
+                needed |=
+                        error.add(error).lanewise(XOR, error.lanewise(ASHR, 31)).reduceLanes(OR);
             }
             widths[from / LANES + slot] = (byte) (Integer.SIZE - Integer.numberOfLeadingZeros(needed));
         }
@@ -260,14 +275,20 @@ rise = rise.add(beforeEight.selectFrom(rise), inSecondEight);
             int some = Long.numberOfTrailingZeros(cells) & Long.SIZE - 1;
             int filler = sheet[from + (some & -LANES) * Slots.MAX + slot * LANES + some % LANES];
             for (int column = 0; column < Long.SIZE && cells != 0; column += SIZE) {
-                IntVector code = IntVector.broadcast(INTS, filler).blend(
-                        IntVector.fromArray(INTS, sheet, from + (column & -LANES) * Slots.MAX + slot * LANES + column % LANES),
-                        VectorMask.fromLong(INTS, cells >>> column));
-                VectorMask<Integer> counts = code.lanewise(XOR, zero).or(unknown).compare(NE, 0);
+                IntVector code = IntVector.broadcast(INTS, filler)
+                        .blend(
+                                IntVector.fromArray(
+                                        INTS,
+                                        sheet,
+                                        from + (column & -LANES) * Slots.MAX + slot * LANES + column % LANES),
+                                VectorMask.fromLong(INTS, cells >>> column));
+                VectorMask<Integer> counts =
+                        code.lanewise(XOR, zero).or(unknown).compare(NE, 0);
                 least = least.blend(least.min(code), counts);
                 greatest = greatest.blend(greatest.max(code), counts);
                 neverZero = IntVector.zero(INTS).blend(neverZero, counts);
-                belowGap = belowGap.min(code.lanewise(XOR, code.lanewise(ASHR, 31)).sub(1).and(Integer.MAX_VALUE));
+                belowGap = belowGap.min(
+                        code.lanewise(XOR, code.lanewise(ASHR, 31)).sub(1).and(Integer.MAX_VALUE));
                 any = any.or(code);
                 all = all.and(code);
             }

@@ -3,18 +3,16 @@ package org.trixel.piece.codec.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.cut.RandomValues;
-import org.trixel.piece.rows.Coding;
 import org.trixel.piece.rows.RowSource;
-import org.trixel.piece.rows.Sheet;
 import org.trixel.piece.rows.Slots;
 import org.trixel.piece.simd.VectorModule;
 
@@ -45,7 +43,7 @@ class FrameRowsTest {
             List<byte[]> frames = values.stream()
                     .map(step -> encoder.encode(step, inOrder, cells))
                     .toList();
-            byte[] block = ByteAlignedCodes.toBlock(frames, cells, random.nextBoolean())
+            byte[] block = ByteAlignedCodes.toBlock(frames, cells, new BlockStyle(random.nextBoolean(), false))
                     .join();
             System.arraycopy(block, 0, buffer.take(block.length), 0, block.length);
             int steps = slots.visible() & (random.nextBoolean() ? -1 : random.nextInt());

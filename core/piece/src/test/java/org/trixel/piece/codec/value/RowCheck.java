@@ -35,8 +35,7 @@ final class RowCheck {
     }
 
     /** Takes some lines, and some slots of each strip. */
-    static String firstFault(
-            RowSource source, CellMask cells, List<LayerValues> values, int steps, Random random) {
+    static String firstFault(RowSource source, CellMask cells, List<LayerValues> values, int steps, Random random) {
         Slots slots = source.slots();
         Sheet sheet = new Sheet(2 * COLUMN);
         Arrays.fill(sheet.codes(), 77);

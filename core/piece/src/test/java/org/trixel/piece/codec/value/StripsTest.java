@@ -3,7 +3,6 @@ package org.trixel.piece.codec.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.LayerValues;
-import org.trixel.model.cells.Packing;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.codec.BlockBounds;
@@ -39,14 +37,22 @@ class StripsTest {
             Slots slots = RowCheck.randomSlots(random);
             List<LayerValues> values = random.nextBoolean()
                     ? RandomValues.steps(random, slots.steps(), cells.count())
-                    : smooth(random, slots.steps(), cells);
+                    : RandomValues.smooth(
+                            random,
+                            slots.steps(),
+                            IntStream.range(0, CellMask.MAX_CELLS)
+                                    .filter(place -> (cells.words()[place >> 6] >>> place & 1) != 0)
+                                    .toArray(),
+                            Long.SIZE);
             return new Sample(cells, slots, values, random.nextBoolean());
         }
 
         List<byte[]> frames() {
             FrameEncoder encoder = new FrameEncoder(CellMask.MAX_CELLS);
             int[] inOrder = IntStream.range(0, cells.count()).toArray();
-            return values.stream().map(step -> encoder.encode(step, inOrder, cells)).toList();
+            return values.stream()
+                    .map(step -> encoder.encode(step, inOrder, cells))
+                    .toList();
         }
     }
 
@@ -63,10 +69,13 @@ class StripsTest {
                 checkFrames(sample, bytes, block.get().bounds(), seed);
                 StripHeader header = StripHeader.read(sample.slots(), ChecksummedBlock.open(bytes));
                 forms.add(header.usesLeft() + " " + header.pace());
-                forms.add(header.codings().getFirst().kind() + " " + (header.codings().getFirst().origin() != 0));
+                forms.add(header.codings().getFirst().kind() + " "
+                        + (header.codings().getFirst().origin() != 0));
             }
         }
-        assertThat(forms).as("both predictors at each pace, and four kinds of code").hasSize(10);
+        assertThat(forms)
+                .as("both predictors at each pace, and four kinds of code")
+                .hasSize(10);
     }
 
     @Test
@@ -75,8 +84,13 @@ class StripsTest {
         for (int seed = TRIALS; seed < TRIALS + TRIALS / 2; seed++) {
             Random random = new Random(seed * 0x9E3779B97F4A7C15L);
             Sample sample = Sample.of(random);
-            byte[] bytes = write(sample, new VectorStripLoops()).map(BlockParts::join).orElse(null);
-            assertThat(Arrays.equals(bytes, write(sample, new StripLoops()).map(BlockParts::join).orElse(null)))
+            byte[] bytes =
+                    write(sample, new VectorStripLoops()).map(BlockParts::join).orElse(null);
+            assertThat(Arrays.equals(
+                            bytes,
+                            write(sample, new StripLoops())
+                                    .map(BlockParts::join)
+                                    .orElse(null)))
                     .as("seed %d", seed)
                     .isTrue();
             if (bytes != null) {
@@ -100,11 +114,18 @@ class StripsTest {
                 ByteReader content = new ByteReader(bytes, 0, trial % 10 == 9 ? random.nextInt(2, end) : end);
                 boolean usesVectors = trial % 3 == 0 && VectorModule.isUsable();
                 try {
-                    rows.open(content, sample.cells(), sample.slots(), sample.slots().visible(), usesVectors ? new VectorStripLoops() : new StripLoops());
+                    rows.open(
+                            content,
+                            sample.cells(),
+                            sample.slots(),
+                            sample.slots().visible(),
+                            usesVectors ? new VectorStripLoops() : new StripLoops());
                     BlockBounds bounds = rows.verify(new Sheet(Long.SIZE));
                     FrameReader frames = new FrameReader(
                             content, new BlockBuffer(), sample.slots().steps(), sample.cells(), 1);
-                    assertThat(covers(bounds, decode(frames.at(0)))).as("seed %d", seed).isTrue();
+                    assertThat(covers(bounds, decode(frames.at(0))))
+                            .as("seed %d", seed)
+                            .isTrue();
                 } catch (TrixelException e) {
                     assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT_DATA);
                     refused++;
@@ -115,7 +136,8 @@ class StripsTest {
     }
 
     private Optional<BlockParts> write(Sample sample, StripLoops loops) {
-        FrameReader frames = new FrameReader(FrameEncoder.toBlock(sample.frames()), sample.slots().steps(), sample.cells());
+        FrameReader frames = new FrameReader(
+                FrameEncoder.toBlock(sample.frames()), sample.slots().steps(), sample.cells());
         return writer.encode(frames, Integer.MAX_VALUE, sample.wantsFewestBytes(), loops);
     }
 
@@ -131,14 +153,17 @@ class StripsTest {
 
     private static void checkFrames(Sample sample, byte[] block, BlockBounds bounds, int seed) {
         int steps = sample.slots().steps();
-        assertThat(StripExpander.verify(ChecksummedBlock.open(block), steps, sample.cells())).isEqualTo(bounds);
+        assertThat(StripExpander.verify(ChecksummedBlock.open(block), steps, sample.cells()))
+                .isEqualTo(bounds);
         FrameReader frames = new FrameReader(block, steps, sample.cells());
         for (int step = 0; step < steps; step++) {
             double[] values = IntStream.range(0, sample.cells().count())
                     .mapToDouble(sample.values().get(step)::value)
                     .toArray();
             frames.at(step).verifyValues();
-            assertThat(Arrays.mismatch(decode(frames), values)).as("seed %d", seed).isEqualTo(-1);
+            assertThat(Arrays.mismatch(decode(frames), values))
+                    .as("seed %d", seed)
+                    .isEqualTo(-1);
             assertThat(covers(bounds, values)).as("seed %d", seed).isTrue();
         }
     }
@@ -150,40 +175,11 @@ class StripsTest {
     }
 
     private static boolean covers(BlockBounds bounds, double[] values) {
-        return Arrays.stream(values).allMatch(value -> Double.isNaN(value)
-                ? bounds.mayHaveMissing()
-                : Double.doubleToRawLongBits(value) == 0
-                        ? bounds.mayHaveZero()
-                        : value >= bounds.least() && value <= bounds.greatest());
-    }
-
-    /** Waves with some noise: as they are, packed, in hundredths, or on another grid at each step as GRIB has them. */
-    static List<LayerValues> smooth(Random random, int steps, CellMask cells) {
-        int kind = random.nextInt(5);
-        double mean = random.nextBoolean() ? 280 : 0;
-        double noise = Math.pow(10, -random.nextInt(5));
-        double unevenness = random.nextInt(3);
-        double coast = random.nextBoolean() ? 9 : random.nextDouble();
-        double drift = random.nextInt(2) * 0.1;
-        List<LayerValues> values = new ArrayList<>();
-        for (int step = 0; step < steps; step++) {
-            float[] stored = new float[cells.count()];
-            double origin = kind == 3 ? random.nextDouble() : 0;
-            double scale = noise * Math.exp(unevenness * Math.sin(step / 3.0));
-            for (int place = 0, cell = 0; place < CellMask.MAX_CELLS; place++) {
-                if ((cells.words()[place >> 6] >>> place & 1) != 0) {
-                    double wave = Math.sin(place % 64 / 20.0 + drift * step) * Math.cos(place / 64 / 15.0);
-                    double value = mean + 5 * wave + scale * random.nextGaussian();
-                    stored[cell++] = wave > coast ? Float.NaN : (float) switch (kind) {
-                        case 0 -> value;
-                        case 1 -> Math.rint(value * 50) - 9000;
-                        case 2 -> Math.rint(value * 100) * 0.01 + 0.0;
-                        default -> Math.rint(value * 4096) / 4096 + origin;
-                    };
-                }
-            }
-            values.add(new LayerValues.Floats(stored, kind == 1 ? new Packing(0.02, 180 + step / 24) : Packing.NONE));
-        }
-        return values;
+        return Arrays.stream(values)
+                .allMatch(value -> Double.isNaN(value)
+                        ? bounds.mayHaveMissing()
+                        : Double.doubleToRawLongBits(value) == 0
+                                ? bounds.mayHaveZero()
+                                : value >= bounds.least() && value <= bounds.greatest());
     }
 }

@@ -23,6 +23,7 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
+import org.trixel.piece.codec.BlockStyle;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.BuildCompactedRequest;
@@ -114,7 +115,8 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
                 }
             }
         }
-        return Optional.of(compactor.toBytes());
+        BlockStyle style = BlockStyle.of(catalog.view().format());
+        return Optional.of(compactor.toBytes(style));
     }
 
     private List<Source> sourcesOf(List<CompactionSource> named) {
