@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.StragglerDetector;
@@ -37,7 +38,7 @@ final class ChunkDispatcher {
     /** A chunk of a fine map has few tiles, and its merge is serial. */
     private static final int CORES_A_CHUNK = 2;
 
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
     private static final Duration LONG_SILENCE = Duration.ofSeconds(2);
@@ -199,6 +200,7 @@ final class ChunkDispatcher {
             while (!race.isWonWithin(CHECK_INTERVAL)) {
                 if (!isHedged
                         && (stragglerDetector.isLate(taken.elapsed())
+                                || isDown(standIns.first())
                                 || (remote.isPresent() && !areKept && isRemoteLate(taken)))) {
                     isHedged = true;
                     race.start(() -> askInTurn(
@@ -216,6 +218,13 @@ final class ChunkDispatcher {
         longestNanos.accumulateAndGet(taken.elapsed().toNanos(), Math::max);
     }
 
+    /** It is asked only of a chunk that is not done at once. A stopping merger may yet finish, and a frozen one never. */
+    private boolean isDown(Member merger) {
+        return !merger.equals(network.self())
+                && network.isAtThisSite(merger)
+                && network.fitnessOf(merger) == Fitness.DOWN;
+    }
+
     /** Other sites may hold most of the chunks under way, and yet the job must never depend on them. */
     private boolean isRemoteLate(Stopwatch taken) {
         long longest = longestNanos.get();
@@ -231,8 +240,7 @@ final class ChunkDispatcher {
             return false;
         }
         try (var _ = room.get()) {
-            traffic.ask(
-                    merger, PeersGrpc.getMergeMethod(), standIns.terms().applyTo(once), ChunkWatch.onProbation(frames));
+            call(merger, standIns.terms().applyTo(once), ChunkWatch.onProbation(frames));
             return true;
         } catch (TrixelException e) {
             TrixelException.throwIfInterrupted();
@@ -293,8 +301,7 @@ final class ChunkDispatcher {
         }
         Stopwatch silence = new Stopwatch();
         try (var _ = room.get()) {
-            traffic.ask(
-                    merger, PeersGrpc.getMergeMethod(), terms.applyTo(request), frames.andThen(_ -> silence.restart()));
+            call(merger, terms.applyTo(request), frames.andThen(_ -> silence.restart()));
             return Next.NOTHING;
         } catch (TrixelException e) {
             Next next = after(e.code(), merger, terms, silence.elapsed()).orElseThrow(() -> e);
@@ -307,6 +314,15 @@ final class ChunkDispatcher {
             }
             traffic.countRetry();
             return next;
+        }
+    }
+
+    /** A chunk that is kept is computed apart from the calls that wait for it. */
+    private void call(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
+        if (areKept) {
+            traffic.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
+        } else {
+            traffic.merge(merger, request, frames);
         }
     }
 
