@@ -15,14 +15,26 @@ The track's folders are `query` and `rpc` in `server/node`, and `testing/bench`.
 | The busiest node under 50-fold skew, over the median | 8.2 | 1.5 | `bench skew` |
 | Each of 1,000 nodes, over one of 57; their p99 | 0.43 to 0.48 at 492; 2.3 to 6.6 s | 0.85; 1 s | |
 
-None is shown to be met yet.
+None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Each row below is one run of one-processor nodes, with every job's cells counted and a few jobs compared with the reference. None failed.
+
+| nodes; the machine's load on 32 cores | code | result |
+|---|---|---|
+| 1 x 8; 40 | With the table of health | `slow` over `mix`: 1,007 over 1,166 million cells a second and core, or **0.86**. At best it is 0.90. The node was found in 2 s, and no other was. There was no control, and the 0.38 above is of 3 x 8. |
+| 3 x 5, warm; 35 to 70 | The timer and the first skipped tally | Of about 80 jobs each, the worst took 0.29 s in `light` and 0.30 s in `restarted`. In `frozen` one took 2.1 s, and the next 0.33. |
+| 3 x 5, cold, with no cache for quick starts; 50 | All that is merged of the first owner's | p50 and p99 of about 155 jobs: `frozen` 0.31 and 0.73 s, `restarted` 0.31 and 2.4, `leaderless` 0.31 and 2.1. `light` was still compiling, at 0.38 and 4.3, so this run has no baseline. |
+
+- In both runs, one job of `frozen` took over 2 s with no retried task. That is probably the client whose own node froze.
+- The slow jobs of that `restarted` all began 17 to 22 s in, probably as the node came back. A node with under 256 MiB does not warm up, and so never says that it is slow, and one ping clears it while it is still joining.
 
 ## Where it stands
 
 | part | state |
 |---|---|
-| [A timer, and no tally on the path](no-tally-on-the-path.md) | Written, and **not merged**, since its fault tests have not all run, and the timer may cost time at saturation. It is the commits "Hedge a small job's scans by a timer, and wait for no loser's counts" and "Hedge no brief task while most of the others still run". |
-| The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | The commit "Time the tail with a frozen, slow or restarted holder, and with no leader". It needs neither of the above. |
+| [A timer with a budget, and an allowance for each attempt](no-tally-on-the-path.md) | Merged. `FinalTally` stays, for resumed and striped jobs and those that have crossed. |
+| [One table of health](site-health.md), and a stopping node's hand-over | Merged. Four of the six judges stay, since they answer other questions. It has not run on many machines. |
+| [Combiners](combiners.md), for a long job of one chunk | Merged. No end-to-end test reaches their threshold, but the simulation combines about 500 slices. |
+| One way to hedge a chunk | **Not merged.** It is the commit "Hedge a chunk in one way, whether its merger is late, down or gets nowhere". |
+| The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | Merged. |
 | [The argument for quorum reads](quorum-reads.md) | Written, and not checked. |
 | All else | Not begun. |
 
@@ -49,12 +61,12 @@ The two owners share no file within a step. Anything that changes a message's me
 
 | step | files | done when |
 |---|---|---|
-| 1. Take the baseline on a quiet machine, and try the timer at saturation. Then finish the first part's tests, and merge it. | `StragglerDetector`, `ScatterGather` | Every phase above has three runs of each release, in turn, on 3 x 8. The `mix` and `triple` phases lose nothing. |
-| 2. One view of health: serving, slow or down. Begin behind `PeerNetwork.isSuspect`, `isSilent` and `doubt`, so that callers need not change. | `FailureDetector`, `LocalHealth`, `Detours`, `Witnesses`, `AbsenceMonitor`, `GrpcNetwork` | Others confirm a verdict. It does not flap, and at most a fifth of a site is slow. Write that test first. |
-| 3. Ask slow, warming and stopping nodes last in every role. | `OutstandingRequests`, `MergerPlacement`; delete `SparedVoters` and `WarmUpNotices` | `slow` gives 0.8. |
-| 4. An allowance between sites for each attempt, 0 for a first try within the site. | `JobTrafficCounter`, `JobTrafficLedger`, `JobAccount`; delete `FinalTally` and `SelfContainedScans` | No job asks a frozen node for counts. An unheard attempt's allowance counts against the limit. |
-| 5. One scheduler of attempts. | `ScatterGather`, `StragglerDetector`, `StandInMergers`, `ChunkRace`, `ChunkWatch`, `ResultStripes`, and the six choosers of a site | `ScatterGather.accept`, which takes each tile once, is unchanged. Frozen mergers are hedged as holders are. |
-| 6. A stopping node drains, and a leader hands over. When all are cold, large jobs wait. | the node's start and stop, `WarmUp` | `restarted` gives 0.5 s, and no job fails while its holders are up. |
+| 1. Take the figures on 3 x 8, on a quiet machine. | | Every phase above has three runs of each release, in turn. The `mix` and `triple` phases lose nothing to the timer. |
+| 2. Ask a node last from its start until it has joined. A ping's answer says so already, so this needs no notice, and no handshakes from a cold node. | `GrpcNetwork.ping`, `SiteHealth` | `restarted` gives 0.5 s. |
+| 3. Merge the one way to hedge a chunk. | `ChunkAttempts` | `test_lost_routes.py`, `test_killed_owner.py`, `test_bytes_between_sites.py` and `test_timeouts.py` pass. |
+| 4. One chooser of sites. A combiner that declines when busy needs no ping, and a merger could do the same. That would replace the pings of `SiteOffload` and `ChunkSlots`. | those, `MultiSiteScanPolicy`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
+| 5. When all are cold, large jobs wait. It was not begun: only machines with one real core show the compilers competing with scans. | `JobQueue`, `WarmUp` | The second minute after a restart of 180 machines gives 2 s. |
+| 6. A client hedges a small job whose node is quiet. | `NodeTry`, `failover.py` | No job of `frozen` takes 2 s. |
 
 ### Second owner: snapshots, cheap calls and hot work
 
@@ -68,6 +80,6 @@ The two owners share no file within a step. Anything that changes a message's me
 
 ## Traps
 
-- Several fault tests expect `retried_tasks > 0` because a node learns of a loss only from its own calls. A shared view will break that. Replace them with tests as strict, and have that checked.
+- A test that expects `retried_tasks > 0` must run its job at once after the fault, as `ready_to_run` in `test_lost_nodes.py` does. Any node's call may tell the site.
 - The Java and Python clients have their own failover. A client whose own node freezes waits over a second, whatever the nodes do, and that is in the p99 of `frozen`.
 - Young nodes spend 39% of their time compiling, and a small job's cost falls fourfold in 150 s. Warm them before comparing.
