@@ -319,7 +319,7 @@ final class ChunkDispatcher {
 
     /** A chunk that is kept is computed apart from the calls that wait for it. */
     private void call(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
-        if (areKept) {
+        if (areKept || request.getKeepOnly()) {
             traffic.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
         } else {
             traffic.merge(merger, request, frames);
