@@ -32,9 +32,20 @@ public interface Dialer extends AutoCloseable {
         return new LocalHealth();
     }
 
+    /** Tells calls that they have been quiet. The more connections share one, the less each call costs. */
+    default DelayTimer quietTimer() {
+        return new DelayTimer(NodeConnection.QUIET);
+    }
+
     /** A dialer whose channels run on gRPC's shared threads. */
     static Dialer with(ChannelCredentials credentials) {
+        DelayTimer quietTimer = new DelayTimer(NodeConnection.QUIET);
         return new Dialer() {
+            @Override
+            public DelayTimer quietTimer() {
+                return quietTimer;
+            }
+
             @Override
             public CloseableChannel dial(String host, int port) {
                 return new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials));

@@ -62,6 +62,7 @@ public final class NodeConnection implements AutoCloseable {
     private final Runnable onSuspicion;
     private final PingBackoff pingBackoff = new PingBackoff();
     private final LocalHealth health;
+    private final DelayTimer quietTimer;
 
     private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
     private volatile boolean hasBeenHeard;
@@ -81,6 +82,7 @@ public final class NodeConnection implements AutoCloseable {
         this.node = node;
         this.health = health;
         this.onSuspicion = onSuspicion;
+        quietTimer = dialer.quietTimer();
         calls = dialer.dial(host, port);
         pings = dialer.dial(host, port);
     }
@@ -283,8 +285,13 @@ public final class NodeConnection implements AutoCloseable {
 
         private record Closed<R>(Status status, Metadata trailers) implements Event<R> {}
 
+        private record Quiet<R>() implements Event<R> {}
+
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
+        private final int repliesAhead;
+        private int repliesOwed;
+        private boolean hasHadReply;
 
         /** Cancelling or asking for more would then only wake the socket's thread. */
         private volatile boolean hasEnded;
@@ -294,9 +301,11 @@ public final class NodeConnection implements AutoCloseable {
             call = channel.newCall(
                     method, limit.addTo(CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor())));
             call.start(this, new Metadata());
-            call.request(repliesAhead);
+            this.repliesAhead = repliesAhead;
             call.sendMessage(request);
             call.halfClose();
+            // Last, so that the socket's thread is woken once for all of this.
+            call.request(repliesAhead);
         }
 
         @Override
@@ -318,15 +327,32 @@ public final class NodeConnection implements AutoCloseable {
             }
         }
 
+        private Event<R> next() {
+            try (var _ = quietTimer.set(() -> events.add(new Quiet<>()))) {
+                return InterruptibleWaits.take(events);
+            } finally {
+                // The alarm may have rung just after a reply came.
+                events.removeIf(Quiet.class::isInstance);
+            }
+        }
+
+        /** Not after the first reply, which is mostly the only one: asking wakes the socket's thread. */
+        private void askForMore() {
+            repliesOwed++;
+            if (!hasEnded && (hasHadReply || repliesAhead == 1)) {
+                call.request(repliesOwed);
+                repliesOwed = 0;
+            }
+            hasHadReply = true;
+        }
+
         void drain(Consumer<R> replies, Runnable whenQuiet) {
             while (true) {
-                switch (InterruptibleWaits.poll(events, QUIET)) {
-                    case null -> whenQuiet.run();
+                switch (next()) {
+                    case Quiet<R> _ -> whenQuiet.run();
                     case Reply<R>(R message) -> {
                         replies.accept(message);
-                        if (!hasEnded) {
-                            call.request(1);
-                        }
+                        askForMore();
                     }
                     case Closed<R>(Status status, Metadata trailers) -> {
                         if (status.isOk()) {

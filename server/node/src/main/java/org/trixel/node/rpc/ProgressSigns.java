@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.JobFrame;
@@ -23,24 +24,35 @@ import org.trixel.protocol.v1.Progress;
 public final class ProgressSigns implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    private final TaskGroup sender = new TaskGroup(1);
+    private final DelayTimer.Alarm firstSign;
+    private volatile @Nullable TaskGroup sender;
     private volatile LongSupplier steps;
     private volatile Supplier<Optional<TrixelException>> obstacle = Optional::empty;
     private Runnable check = () -> {};
     private @Nullable TrixelException stop;
 
+    /** For a service to share among its calls. Most end before their first sign is due, and then need no thread. */
+    public static DelayTimer newTimer() {
+        return new DelayTimer(INTERVAL);
+    }
+
     /**
      * @param steps a count that changes whenever the work advances
      * @param out is called on a thread of its own. If it throws, the signs end; the call's next reply will fail too.
      */
-    public ProgressSigns(LongSupplier steps, Consumer<Progress> out) {
+    public ProgressSigns(DelayTimer timer, LongSupplier steps, Consumer<Progress> out) {
         this.steps = steps;
-        sender.start(() -> sendAll(out));
+        long stepsAtFirst = steps.getAsLong();
+        firstSign = timer.set(() -> {
+            TaskGroup started = new TaskGroup(1);
+            sender = started;
+            started.start(() -> sendAll(stepsAtFirst, out));
+        });
     }
 
-    public static ProgressSigns toPeer(LongSupplier steps, Consumer<JobFrame.Builder> out) {
+    public static ProgressSigns toPeer(DelayTimer timer, LongSupplier steps, Consumer<JobFrame.Builder> out) {
         return new ProgressSigns(
-                steps, progress -> out.accept(JobFrame.newBuilder().setProgress(progress)));
+                timer, steps, progress -> out.accept(JobFrame.newBuilder().setProgress(progress)));
     }
 
     /** For the work's next stage. */
@@ -85,11 +97,10 @@ public final class ProgressSigns implements AutoCloseable {
         check.run();
     }
 
-    private void sendAll(Consumer<Progress> out) {
-        long stepsSeen = steps.getAsLong();
+    private void sendAll(long stepsAtFirst, Consumer<Progress> out) {
+        long stepsSeen = stepsAtFirst;
         Optional<Obstacle> told = Optional.empty();
-        while (true) {
-            InterruptibleWaits.sleep(INTERVAL);
+        for (; ; InterruptibleWaits.sleep(INTERVAL)) {
             check();
             long now = steps.getAsLong();
             if (now != stepsSeen) {
@@ -115,6 +126,7 @@ public final class ProgressSigns implements AutoCloseable {
 
     @Override
     public void close() {
-        sender.close();
+        firstSign.close();
+        Optional.ofNullable(sender).ifPresent(TaskGroup::close);
     }
 }

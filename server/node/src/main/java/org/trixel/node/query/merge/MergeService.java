@@ -15,6 +15,7 @@ import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
@@ -24,6 +25,7 @@ import org.trixel.protocol.v1.MergeRequest;
  * The chunks of a submitted job come from {@link AheadChunks}, if they can be kept there. Thread-safe.
  */
 public final class MergeService {
+    private final DelayTimer signTimer = ProgressSigns.newTimer();
     private final JobPlanner plans;
     private final MergerResources node;
     private final AheadChunks aheadChunks;
@@ -64,7 +66,7 @@ public final class MergeService {
                 new JobTrafficCounter(node.network(), request.getJob().getId());
         Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         // Nobody waits for a chunk that is only kept.
-        try (ProgressSigns signs = ProgressSigns.toPeer(node.cpu()::steps, request.getKeepOnly() ? _ -> {} : out)) {
+        try (ProgressSigns signs = ProgressSigns.toPeer(signTimer, node.cpu()::steps, request.getKeepOnly() ? _ -> {} : out)) {
             MergeOrder order = MergeOrder.of(plans.ofReference(request.getJob()), request);
             try (var _ = plans.hold(order.plan())) {
                 if (request.getKeepOnly()) {

@@ -67,6 +67,7 @@ import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.node.scheduler.memory.Preemption;
 import org.trixel.piece.Patch;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.Empty;
@@ -106,6 +107,7 @@ public final class ScanService {
         MemoryUse.HEADER, MemoryUse.PATCHES, MemoryUse.PARTNERS, MemoryUse.SEARCH, MemoryUse.HALOS
     };
 
+    private final DelayTimer signTimer = ProgressSigns.newTimer();
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final JobPlanner plans;
@@ -164,7 +166,7 @@ public final class ScanService {
             Consumer<JobFrame.Builder> counted = traffic.replyingTo(caller, replies);
             Consumer<JobFrame.Builder> out = frame -> counted.accept(frame.setScansUnderWay(underWay.get()));
             underWay.incrementAndGet();
-            try (ProgressSigns signs = ProgressSigns.toPeer(cpu::steps, out)) {
+            try (ProgressSigns signs = ProgressSigns.toPeer(signTimer, cpu::steps, out)) {
                 Task task = new Task(caller, request, traffic, out);
                 signs.follow(() -> cpu.stepsOf(task.share) + traffic.repliesHeard());
                 // A caller that is frozen does not end its calls.

@@ -45,6 +45,7 @@ import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.piece.Patch;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.Answers;
@@ -74,6 +75,7 @@ public final class TrixelSummaryService {
     /** A tile as it is listed, tracked, and named in a request at both ends. */
     private static final int BYTES_PER_SOURCE = 1024;
 
+    private final DelayTimer signTimer = ProgressSigns.newTimer();
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final JobPlanner plans;
@@ -279,7 +281,7 @@ public final class TrixelSummaryService {
         JobPlan plan = plans.ofReference(request.getJob());
         JobShare share = plan.share(plan.estimate().cells());
         try (var _ = plans.hold(plan);
-                var _ = ProgressSigns.toPeer(() -> cpu.stepsOf(share), out)) {
+                var _ = ProgressSigns.toPeer(signTimer, () -> cpu.stepsOf(share), out)) {
             summarise(plan, caller, request, traffic, out);
         }
     }
