@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -26,6 +25,7 @@ import org.trixel.node.auth.Principal;
 import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.admission.AdmissionControl;
+import org.trixel.node.rpc.admission.CallExecutors;
 import org.trixel.node.rpc.admission.InboundConnections;
 import org.trixel.node.rpc.admission.KnownFieldsMarshaller;
 import org.trixel.node.rpc.admission.RequestLimits;
@@ -91,7 +91,8 @@ public final class GrpcServer implements AutoCloseable {
         server = connections
                 .install(NettyServerBuilder.forAddress(
                         new InetSocketAddress(address, self.port()), TlsContexts.forServer(credentials)))
-                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                .directExecutor()
+.callExecutor(new CallExecutors())
                 .maxInboundMessageSize(NodeConnection.MAX_MESSAGE_BYTES)
                 // A compressed request could be of any size.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))

@@ -50,7 +50,8 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     @Override
     public void onCancel() {
         if (thread != null) {
-            thread.interrupt();
+            // This may be the socket's thread, and to interrupt a read of a file waits for the disk.
+            Thread.startVirtualThread(thread::interrupt);
         }
     }
 

@@ -15,7 +15,7 @@ class ProgressSignsTest {
     @Timeout(60)
     void workIsStoppedWhereverItWaitsOnceItsCheckFails() {
         TrixelException cancelled = new TrixelException(ErrorCode.JOB_CANCELLED, "Cancelled.");
-        try (ProgressSigns signs = new ProgressSigns(() -> 0, _ -> {})) {
+        try (ProgressSigns signs = new ProgressSigns(ProgressSigns.newTimer(), () -> 0, _ -> {})) {
             assertThatThrownBy(() -> signs.runUnless(
                             () -> {
                                 throw cancelled;

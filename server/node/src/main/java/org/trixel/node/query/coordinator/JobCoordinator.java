@@ -25,6 +25,7 @@ import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.FetchRequest;
@@ -61,6 +62,7 @@ public final class JobCoordinator {
 
     private static final Duration CANCELLATION_CHECK = Duration.ofMillis(500);
 
+    private final DelayTimer signTimer = ProgressSigns.newTimer();
     private final JobStates states;
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -177,7 +179,7 @@ public final class JobCoordinator {
      */
     void fetch(FetchRequest request, JobCaller caller, Consumer<ResultFrame> client) {
         Consumer<ResultFrame> replies = new OneAtATime<>(client);
-        try (ProgressSigns signs = new ProgressSigns(
+        try (ProgressSigns signs = new ProgressSigns(signTimer, 
                 () -> admission.planningSteps() + gate.steps(),
                 progress -> replies.accept(
                         ResultFrame.newBuilder().setProgress(progress).build()))) {

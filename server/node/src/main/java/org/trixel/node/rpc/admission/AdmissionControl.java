@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.rpc.admission.RequestPool.Reservation;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -26,6 +27,7 @@ public final class AdmissionControl implements ServerInterceptor {
     private final RequestLimits limits;
     private final ReplyBuffers replyBuffers =
             new ReplyBuffers(Runtime.getRuntime().maxMemory() / 32);
+    private final DelayTimer silenceTimer = new DelayTimer(AdmittedCall.MAX_SILENCE);
     private final Multiset<Object> clientCalls = HashMultiset.create();
 
     public AdmissionControl(RequestLimits limits) {
@@ -49,7 +51,7 @@ public final class AdmissionControl implements ServerInterceptor {
             boolean isPing = method.getFullMethodName()
                     .equals(ClientsGrpc.getPingMethod().getFullMethodName());
             Reservation place = isPing || connection.isPeer() ? Reservation.NONE : enter(connection);
-            return new AdmittedCall<>(call, connection.name(), stream, limits, place)
+            return new AdmittedCall<>(call, connection.name(), stream, limits, place, silenceTimer)
                     .start(
                             (admitted, sent) ->
                                     next.startCall(new MeteredReplies<>(admitted, connection, replyBuffers), sent),

@@ -17,12 +17,11 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.rpc.admission.RequestPool.Reservation;
 import org.trixel.protocol.ParsedSize;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -35,7 +34,7 @@ import org.trixel.protocol.rpc.Stopwatch;
  */
 final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     /** For a call's first message, or the start of it if it is large. */
-    private static final Duration MAX_SILENCE = Duration.ofSeconds(30);
+    static final Duration MAX_SILENCE = Duration.ofSeconds(30);
 
     /** A message that keeps others waiting must arrive at this rate, after a grace period. */
     private static final long MIN_BYTES_A_SECOND = 256 << 10;
@@ -48,7 +47,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     private final RequestLimits limits;
     private final RequestLimits.Limit limit;
     private final Reservation place;
-    private final CompletableFuture<Boolean> begun = new CompletableFuture<>();
+    private final DelayTimer.Alarm silence;
     /** A refusal may come from any thread, and gRPC's calls are not thread-safe. */
     private final Object sending = new Object();
 
@@ -59,7 +58,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     private volatile boolean refused;
 
     /** @param place given up when the call ends */
-    AdmittedCall(ServerCall<Q, R> call, String caller, InboundStream stream, RequestLimits limits, Reservation place) {
+    AdmittedCall(ServerCall<Q, R> call, String caller, InboundStream stream, RequestLimits limits, Reservation place, DelayTimer silenceTimer) {
         super(call);
         this.method = call.getMethodDescriptor();
         this.caller = caller;
@@ -67,19 +66,18 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
         this.limits = limits;
         this.limit = limits.of(method.getFullMethodName());
         this.place = place;
+        silence = silenceTimer.set(() -> Thread.startVirtualThread(this::refuseForSilence));
     }
 
     Listener<Q> start(ServerCallHandler<Q, R> handler, Metadata headers) {
-        var _ = begun.completeOnTimeout(false, MAX_SILENCE.toSeconds(), TimeUnit.SECONDS)
-                .thenAccept(inTime -> {
-                    if (!inTime) {
-                        refuse(new TrixelException(
-                                ErrorCode.NODE_UNREACHABLE,
-                                "The request did not reach the node in %d s. Check the network, and try again.",
-                                MAX_SILENCE.toSeconds()));
-                    }
-                });
         return new Events(handler.startCall(this, headers));
+    }
+
+    private void refuseForSilence() {
+        refuse(new TrixelException(
+                ErrorCode.NODE_UNREACHABLE,
+                "The request did not reach the node in %d s. Check the network, and try again.",
+                MAX_SILENCE.toSeconds()));
     }
 
     @Override
@@ -104,7 +102,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
         } else if (limit.isFree(size)) {
             read(size);
         } else {
-            begun.complete(true);
+            silence.close();
             Thread.startVirtualThread(() -> readWhenThereIsRoom(size));
         }
     }
@@ -177,7 +175,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     private synchronized void end() {
         if (!ended) {
             ended = true;
-            begun.complete(true);
+            silence.close();
             releaseMemory();
             place.close();
         }
@@ -224,7 +222,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
         @Override
         public void onMessage(Q message) {
-            begun.complete(true);
+            silence.close();
             try {
                 if (message instanceof InputStream unparsed) {
                     reserveForParsing(unparsed);
