@@ -92,7 +92,7 @@ public final class GrpcServer implements AutoCloseable {
                 .install(NettyServerBuilder.forAddress(
                         new InetSocketAddress(address, self.port()), TlsContexts.forServer(credentials)))
                 .directExecutor()
-.callExecutor(new CallExecutors())
+                .callExecutor(new CallExecutors())
                 .maxInboundMessageSize(NodeConnection.MAX_MESSAGE_BYTES)
                 // A compressed request could be of any size.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))

@@ -136,7 +136,8 @@ public record SaveService(
                 });
                 long version;
                 AtomicLong steps = new AtomicLong();
-                try (var _ = new ProgressSigns(ProgressSigns.newTimer(), 
+                try (var _ = new ProgressSigns(
+                        ProgressSigns.newTimer(),
                         () -> result.reads() + steps.get(),
                         sign -> replies.accept(
                                 ResultFrame.newBuilder().setProgress(sign).build()))) {

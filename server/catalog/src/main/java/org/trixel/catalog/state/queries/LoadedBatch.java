@@ -176,12 +176,18 @@ public final class LoadedBatch implements StoredBatch {
 
     @Override
     public boolean isVisible(int unit, long snapshot) {
-        int place = Arrays.binarySearch(units, unit);
+        int place = placeOf(unit);
         if (place < 0 || snapshot < (addedAt.length == 0 ? version : addedAt[place])) {
             return false;
         }
         long hiddenAt = hidingsThrough(snapshot).hiddenAt()[place];
         return hiddenAt == 0 || hiddenAt > snapshot;
+    }
+
+    /** A scan asks this of every step of every piece, and units are nearly always consecutive. */
+    private int placeOf(int unit) {
+        int guess = units.length == 0 ? -1 : unit - units[0];
+        return guess >= 0 && guess < units.length && units[guess] == unit ? guess : Arrays.binarySearch(units, unit);
     }
 
     @Override

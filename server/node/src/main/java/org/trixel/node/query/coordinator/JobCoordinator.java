@@ -179,7 +179,8 @@ public final class JobCoordinator {
      */
     void fetch(FetchRequest request, JobCaller caller, Consumer<ResultFrame> client) {
         Consumer<ResultFrame> replies = new OneAtATime<>(client);
-        try (ProgressSigns signs = new ProgressSigns(signTimer, 
+        try (ProgressSigns signs = new ProgressSigns(
+                signTimer,
                 () -> admission.planningSteps() + gate.steps(),
                 progress -> replies.accept(
                         ResultFrame.newBuilder().setProgress(progress).build()))) {

@@ -66,7 +66,8 @@ public final class MergeService {
                 new JobTrafficCounter(node.network(), request.getJob().getId());
         Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         // Nobody waits for a chunk that is only kept.
-        try (ProgressSigns signs = ProgressSigns.toPeer(signTimer, node.cpu()::steps, request.getKeepOnly() ? _ -> {} : out)) {
+        try (ProgressSigns signs =
+                ProgressSigns.toPeer(signTimer, node.cpu()::steps, request.getKeepOnly() ? _ -> {} : out)) {
             MergeOrder order = MergeOrder.of(plans.ofReference(request.getJob()), request);
             try (var _ = plans.hold(order.plan())) {
                 if (request.getKeepOnly()) {

@@ -24,6 +24,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.job.HiddenOverlaps;
 import org.trixel.job.Job;
 import org.trixel.job.LeapDayReaches;
@@ -79,6 +80,7 @@ public final class JobPlan {
 
     private final JobRecord reference;
     private final Map<Integer, int[]> fixedLayers = new ConcurrentHashMap<>();
+    private final Map<Integer, BoundsFilter> boundsFilters = new ConcurrentHashMap<>();
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
     private volatile @Nullable Boolean isUnreduced;
@@ -324,6 +326,13 @@ public final class JobPlan {
                         .mapToInt(Expression.Value::layer)
                         .sorted()
                         .toArray());
+    }
+
+    /** Of a join, or of the driver. All tiles share it, and what it has learnt of the bounds that pass. */
+    public BoundsFilter boundsFilter(int join) {
+        return boundsFilters.computeIfAbsent(
+                join,
+                _ -> join == Expression.Value.DRIVER ? BoundsFilter.ofDriver(job) : BoundsFilter.ofPartners(job, join));
     }
 
     public Halo reach(Join join) {

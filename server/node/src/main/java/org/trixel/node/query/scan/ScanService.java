@@ -69,6 +69,7 @@ import org.trixel.piece.Patch;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.JobFrame;
@@ -95,8 +96,8 @@ public final class ScanService {
     /** The most tiles that a lane takes ahead, so that their halo supplements share calls. */
     private static final int MAX_TILES_IN_HAND = 64;
 
-    /** Tiles share a turn on a core until they have this many visits. Below it, waking two threads costs as much as the scan. */
-    private static final long MIN_VISITS_A_TURN = 60_000;
+    /** Quick tiles share a turn on a core of about this long, since each turn wakes two threads, whose caches are cold. */
+    private static final long NANOS_A_TURN = 2_000_000;
 
     private static final int MAX_TILES_A_TURN = 16;
 
@@ -237,8 +238,9 @@ public final class ScanService {
                     .allMatch(join -> !(join.match() instanceof Match.InTrixel)
                             && join.dataset().halo().covers(plan.reach(join)));
             loadsAlone = plan.inputs().isEmpty() && needsNoNeighbours;
-            // Every lane should still get a few turns, or they would not end together.
-            maxTilesATurn = needsNoNeighbours ? Math.min(MAX_TILES_A_TURN, tiles.size() / (4 * cpu.cores())) : 1;
+            // Each of several lanes should still get a few turns, or they would not end together.
+            int tilesOfALane = cpu.cores() == 1 ? tiles.size() : tiles.size() / (4 * cpu.cores());
+            maxTilesATurn = needsNoNeighbours ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
             reuse = loadsAlone && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
@@ -303,6 +305,9 @@ public final class ScanService {
             private @Nullable LaneScans scans;
             private boolean hasLackedStoredHalo;
 
+            /** By how long the last turn took. Cells are no guide: a series reads one of each patch. */
+            private volatile int tilesNextTurn = 1;
+
             @SuppressWarnings("NullAway.Init") // Each run of scanTiles sets it first.
             private MemoryAccount account;
 
@@ -316,6 +321,7 @@ public final class ScanService {
             void scanTiles(MemoryAccount account, Preemption preemption) {
                 this.account = account;
                 this.preemption = preemption;
+                tilesNextTurn = 1;
                 try {
                     while (hasTile()) {
                         account.run(() -> scanTile(unfinished.getFirst()));
@@ -370,15 +376,12 @@ public final class ScanService {
                 });
             }
 
-            /** Loads and covers further tiles, for as long as they are few and small. */
+            /** Loads and covers further tiles, if the last ones were quick. */
             private List<Loaded> withNextSmall(Loaded first) {
                 List<Loaded> turn = new ArrayList<>(List.of(first));
-                long visits = first.work.needsCells() ? first.loader.visitsLoaded() : MIN_VISITS_A_TURN;
-                for (int taken = 1; taken < maxTilesATurn && visits < MIN_VISITS_A_TURN && mayTakeMore(); taken++) {
-                    OptionalInt next = cursor.next();
-                    if (next.isPresent()) {
-                        visits += addTo(turn, next.getAsInt());
-                    }
+                int wanted = first.work.needsCells() ? tilesNextTurn : 1;
+                for (int taken = 1; taken < wanted && mayTakeMore(); taken++) {
+                    cursor.next().ifPresent(next -> addTo(turn, next));
                 }
                 return turn;
             }
@@ -388,8 +391,7 @@ public final class ScanService {
                 return !queue.isEmpty() && !(hasFewChunks && cursor.hasEndedItsRun());
             }
 
-            /** Returns the tile's visits. */
-            private long addTo(List<Loaded> turn, int item) {
+            private void addTo(List<Loaded> turn, int item) {
                 TileInputLoader loader = loaderOf(tiles.get(item));
                 unfinished.add(item);
                 loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(work -> {
@@ -398,16 +400,20 @@ public final class ScanService {
                 });
                 // Fetching halo supplements may have taken further tiles meanwhile.
                 unfinished.removeLastOccurrence(item);
-                return loader.visitsLoaded();
             }
 
             private void scan(List<Loaded> turn) {
                 AtomicReference<TileInputLoader> reading = new AtomicReference<>(turn.getFirst().loader);
                 Supplier<Optional<Partial>> adding = () -> {
+                    Stopwatch took = new Stopwatch();
                     for (Loaded each : turn) {
                         reading.set(each.loader);
                         add(each.tile, each.work);
                     }
+                    long fitting = NANOS_A_TURN
+                            * turn.size()
+                            / Math.max(1, took.elapsed().toNanos());
+                    tilesNextTurn = Math.clamp(fitting, 1, maxTilesATurn);
                     return drainIfDue();
                 };
                 Optional<Partial> partial;
@@ -432,7 +438,9 @@ public final class ScanService {
             }
 
             private void countRead(List<Loaded> turn) {
-                turn.forEach(each -> traffic.countRead(each.loader.bytesRead() + each.work.summaryBytesRead()));
+                traffic.countRead(turn.stream()
+                        .mapToLong(each -> each.loader.bytesRead() + each.work.summaryBytesRead())
+                        .sum());
             }
 
             private TileWork inTurn(Supplier<TileWork> loading) {

@@ -80,7 +80,6 @@ final class TileInputLoader {
     private final Map<Join, Dataset> joinsLoaded = new LinkedHashMap<>();
 
     private boolean hasLoadedDriver;
-    private long drivingCells;
     private Optional<SiteReads> site = Optional.empty();
     private final MemoryAccount account = MemoryAccount.current();
 
@@ -125,17 +124,10 @@ final class TileInputLoader {
                                         .timeOf(step, step.time())
                                 < tile.period().start()
                 : EVERY_UNIT;
-        List<Patch> patches = owned(
+        return owned(
                 plan.job().driver(),
                 plan.batches(plan.job().driver(), times),
                 new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot())));
-        patches.forEach(patch -> drivingCells += (long) patch.cellCount() * patch.stepCount());
-        return patches;
-    }
-
-    /** Of the stored cells that {@link #driving} has given. */
-    long visitsLoaded() {
-        return drivingCells * plan.job().formulas().loops().visits();
     }
 
     /** The partners that the tile owns at these times. No other tile gives the same ones. */
@@ -266,14 +258,14 @@ final class TileInputLoader {
     /** Starts to fetch the blocks that a scan of this input will read, as far as headers and indexes tell. */
     void fetch(Chunk chunk, TileInput input) {
         Job job = plan.job();
-        BoundsFilter filter = BoundsFilter.ofDriver(job);
+        BoundsFilter filter = plan.boundsFilter(Expression.Value.DRIVER);
         List<Patch> driving = new PatchPruner(chunk).patchesOf(input);
         if (!reads.fetch(driving, fixedLayers(Expression.Value.DRIVER), patch -> !filter.rulesOut(patch))) {
             return;
         }
         joinsLoaded.forEach((join, dataset) -> {
             int number = job.joins().indexOf(join);
-            BoundsFilter partnerFilter = BoundsFilter.ofPartners(job, number);
+            BoundsFilter partnerFilter = plan.boundsFilter(number);
             Box places = JoinMatchers.reachAround(chunk.box(), join);
             // Steps that are joined by their bounds have been chosen already.
             TimeRange times = join.eligibility() instanceof TimeEligibility.Bounds

@@ -58,7 +58,13 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     private volatile boolean refused;
 
     /** @param place given up when the call ends */
-    AdmittedCall(ServerCall<Q, R> call, String caller, InboundStream stream, RequestLimits limits, Reservation place, DelayTimer silenceTimer) {
+    AdmittedCall(
+            ServerCall<Q, R> call,
+            String caller,
+            InboundStream stream,
+            RequestLimits limits,
+            Reservation place,
+            DelayTimer silenceTimer) {
         super(call);
         this.method = call.getMethodDescriptor();
         this.caller = caller;

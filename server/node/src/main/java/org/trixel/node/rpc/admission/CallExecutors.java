@@ -16,7 +16,8 @@ import org.trixel.protocol.v1.PeersGrpc;
  */
 public final class CallExecutors implements ServerCallExecutorSupplier {
     private static final Set<String> ON_THE_SOCKETS_THREAD = Set.of(
-            PeersGrpc.getScanMethod().getFullMethodName(), PeersGrpc.getMergeMethod().getFullMethodName());
+            PeersGrpc.getScanMethod().getFullMethodName(),
+            PeersGrpc.getMergeMethod().getFullMethodName());
 
     private final Executor virtualThreads = Executors.newVirtualThreadPerTaskExecutor();
 
