@@ -386,9 +386,12 @@ public final class ScanService {
                 return turn;
             }
 
-            /** The end of a trixel may call for a partial, which lets a band be finished. */
+            /**
+             * The end of a trixel may call for a partial, which lets a band be finished. Where each has one tile, every turn ends
+             * with one.
+             */
             private boolean mayTakeMore() {
-                return !queue.isEmpty() && !(hasFewChunks && cursor.hasEndedItsRun());
+                return !queue.isEmpty() && !(hasFewChunks && cursor.hasEndedARunOfSeveral());
             }
 
             private void addTo(List<Loaded> turn, int item) {

@@ -76,6 +76,7 @@ final class TileQueue {
     /** One lane's position in the queue. */
     final class Cursor {
         private Queue<Integer> run = new ArrayDeque<>();
+        private int takenOfRun;
 
         OptionalInt next() {
             synchronized (TileQueue.this) {
@@ -84,7 +85,9 @@ final class TileQueue {
                 }
                 if (run.isEmpty()) {
                     run = nextRun();
+                    takenOfRun = 0;
                 }
+                takenOfRun++;
                 left--;
                 return OptionalInt.of(run.remove());
             }
@@ -106,6 +109,10 @@ final class TileQueue {
             synchronized (TileQueue.this) {
                 return run.isEmpty();
             }
+        }
+
+        boolean hasEndedARunOfSeveral() {
+            return takenOfRun > 1 && hasEndedItsRun();
         }
 
         private Queue<Integer> nextRun() {
