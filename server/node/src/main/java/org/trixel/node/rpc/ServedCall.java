@@ -50,8 +50,7 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     @Override
     public void onCancel() {
         if (thread != null) {
-            // This may be the socket's thread, and to interrupt a read of a file waits for the disk.
-            Thread.startVirtualThread(thread::interrupt);
+            thread.interrupt();
         }
     }
 

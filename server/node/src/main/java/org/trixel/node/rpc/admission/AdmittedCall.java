@@ -261,7 +261,7 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
         @Override
         public void onCancel() {
-            super.onCancel();
+            cancelHandler();
             // A handler that has its one request keeps the room until it has stopped, and closes the call.
             if (!delivered || !method.getType().clientSendsOneMessage()) {
                 end();
@@ -271,9 +271,18 @@ final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
         @Override
         public void onComplete() {
             if (refused) {
-                super.onCancel();
+                cancelHandler();
             } else {
                 super.onComplete();
+            }
+        }
+
+        /** Not on the socket's thread ({@link CallExecutors}): to interrupt a read of a file may wait for the disk. */
+        private void cancelHandler() {
+            if (Thread.currentThread().isVirtual()) {
+                super.onCancel();
+            } else {
+                Thread.startVirtualThread(super::onCancel);
             }
         }
     }
