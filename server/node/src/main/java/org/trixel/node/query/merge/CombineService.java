@@ -50,7 +50,7 @@ record CombineService(MergerResources node, JobPlanner plans, MemoryPool room) {
                 COPIES_OF_THE_GROUPS * ChunkMerge.bytesNeeded(plan.job(), chunk) + (long) BYTES_A_TILE * tiles.size();
         try (var _ = room.tryHold(new Object(), bytes).orElseThrow(() -> declined("it has no room"));
                 var _ = plans.hold(plan);
-                ProgressSigns signs = ProgressSigns.toPeer(traffic::repliesHeard, out)) {
+                ProgressSigns signs = ProgressSigns.toPeer(ProgressSigns.newTimer(), traffic::repliesHeard, out)) {
             MergeOrder order = new MergeOrder(plan, 0, Duration.ZERO, /* staysAtSite= */ true, /* packs= */ false);
             // A caller that is frozen does not end its calls.
             signs.runUnless(() -> node.catalog().checkNotCancelled(plan.id()), () -> {
