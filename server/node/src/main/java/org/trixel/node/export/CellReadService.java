@@ -88,7 +88,9 @@ record CellReadService(
 
     private CellSlab gather(Export export, CellSelection selection, CellSelectionProto message) {
         ExportPlan plan = export.plan();
-        CellSlab slab = new CellSlab(selection);
+        // A curvilinear grid stores no cell where its file has no position.
+        boolean mayLackSome = !(plan.dataset().schema().geometry() instanceof RectilinearGrid);
+        CellSlab slab = new CellSlab(selection, mayLackSome);
         Predicate<Tile> isWanted = selection.tileFilter();
         Iterable<Source> sources = Iterables.filter(plan.allSources(Set.of()), source -> isWanted.test(source.tile()));
         for (List<Source> round : Iterables.partition(sources, ExcerptRounds.MAX_SOURCES_A_ROUND)) {
@@ -98,8 +100,6 @@ record CellReadService(
                 }
             }
         }
-        // A curvilinear grid stores no cell where its file has no position.
-        boolean mayLackSome = !(plan.dataset().schema().geometry() instanceof RectilinearGrid);
         if (mayLackSome ? slab.filled() > selection.size() : slab.filled() != selection.size()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

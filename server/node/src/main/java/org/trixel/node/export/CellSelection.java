@@ -1,17 +1,16 @@
 package org.trixel.node.export;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.trixel.mesh.Htm;
-import org.trixel.mesh.Trixel;
+import org.trixel.mesh.HtmLocator;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -163,7 +162,7 @@ final class CellSelection {
         }
     }
 
-    /** Is false only for tiles that own none of its cells. */
+    /** Is false only for tiles that own none of its cells. It is for one thread. */
     Predicate<Tile> tileFilter() {
         Predicate<Tile> hasStep = tile -> isTimeless
                 || firstFrom(steps, tile.period().start())
@@ -171,34 +170,32 @@ final class CellSelection {
         if (points.length == 0 || !(grid instanceof RectilinearGrid axes)) {
             return hasStep;
         }
-        Supplier<long[][]> trixels = Suppliers.memoize(() -> trixelsByPlane(axes));
+        Map<Integer, long[][]> byLevel = new HashMap<>();
         return hasStep.and(tile -> {
+            long[][] trixels = byLevel.computeIfAbsent(tile.trixel().level(), level -> trixelsByPlane(axes, level));
             boolean isAtAll = isTimeless || !isTrack();
             int from = isAtAll ? 0 : firstFrom(steps, tile.period().start());
             int to = isAtAll ? 1 : firstFrom(steps, tile.period().end());
-            return IntStream.range(from, to).anyMatch(step -> hasAny(tile.trixel(), trixels.get()[step]));
+            return IntStream.range(from, to)
+                    .anyMatch(step ->
+                            Arrays.binarySearch(trixels[step], tile.trixel().id()) >= 0);
         });
     }
 
-    /** The points' smallest trixels, in order: for each step of a track, and otherwise once. */
-    private long[][] trixelsByPlane(RectilinearGrid axes) {
+    /** The ids of the points' trixels, in order: for each step of a track, and otherwise once. */
+    private long[][] trixelsByPlane(RectilinearGrid axes, int level) {
         int[] counts = new int[isTrack() ? steps.length : 1];
         IntStream.range(0, points.length).forEach(point -> counts[isTrack() ? pointSteps[point] : 0]++);
         long[][] ids = IntStream.of(counts).mapToObj(long[]::new).toArray(long[][]::new);
+        HtmLocator locator = new HtmLocator(level);
         for (int point = 0; point < points.length; point++) {
             int step = isTrack() ? pointSteps[point] : 0;
-            ids[step][--counts[step]] = Htm.idOf(
-                    axes.latitude((int) (points[point] / axes.columns())),
-                    axes.longitude((int) (points[point] % axes.columns())),
-                    Trixel.MAX_LEVEL);
+            ids[step][--counts[step]] =
+                    locator.idOf(axes.latitude((int) (points[point] / axes.columns())), axes.longitude((int)
+                            (points[point] % axes.columns())));
         }
         Arrays.stream(ids).forEach(Arrays::sort);
         return ids;
-    }
-
-    private static boolean hasAny(Trixel trixel, long[] smallest) {
-        int shift = 2 * (Trixel.MAX_LEVEL - trixel.level());
-        return firstFrom(smallest, trixel.id() << shift) < firstFrom(smallest, (trixel.id() + 1) << shift);
     }
 
     /** The index of the first number that is not below a limit. Unlike {@link Arrays#binarySearch}, it allows repeats. */

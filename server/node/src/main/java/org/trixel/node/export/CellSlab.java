@@ -6,29 +6,31 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.DoubleBuffer;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.trixel.protocol.v1.CellValues;
 
 /**
- * A selection's values in their order, put together from the blocks of {@link CellPicker}. A client then has nothing to
- * do for each patch, however small the patches are. Used by one thread at a time.
+ * A selection's values in their order, put together from the blocks of {@link ValuePicker}. A client then has nothing to
+ * do for each patch, however small the patches are. It holds the very bytes that are sent: float32, until a block of
+ * float64 comes. Used by one thread at a time.
  */
 final class CellSlab {
     static final VarHandle DOUBLES = MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle FLOATS =
-            MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int VALUES_A_REPLY = 1 << 16;
+    static final VarHandle FLOATS = MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int BYTES_A_REPLY = 1 << 18;
 
     private final CellSelection selection;
-    private final double[] values;
+    private byte[] values;
+    private int width = Float.BYTES;
     private long filled;
 
-    CellSlab(CellSelection selection) {
+    /** @param mayLackSome whether a value for which no block comes is to be missing */
+    CellSlab(CellSelection selection, boolean mayLackSome) {
         this.selection = selection;
-        values = new double[selection.size()];
-        Arrays.fill(values, Double.NaN);
+        values = new byte[selection.size() * Float.BYTES];
+        for (int at = 0; mayLackSome && at < values.length; at += Float.BYTES) {
+            FLOATS.set(values, at, Float.NaN);
+        }
     }
 
     /** For the slab, and for the blocks that may be on their way. */
@@ -38,25 +40,34 @@ final class CellSlab {
 
     void add(ByteString bytes) {
         ByteBuffer block = bytes.asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+        int ownWidth = block.getInt();
         int[] planes = new int[block.getInt()];
-        int[] places = new int[block.getInt()];
-        block.asIntBuffer().get(planes).get(places);
-        DoubleBuffer given = block.position(Integer.BYTES * (2 + planes.length + places.length))
-                .asDoubleBuffer();
-        filled += given.remaining();
-        double[] plane = new double[places.length];
-        for (int layer = 0; layer < selection.layerCount(); layer++) {
-            for (int each : planes) {
-                given.get(plane);
-                scatter(plane, places, (layer * selection.planes() + each) * selection.places());
+        int[] runs = new int[2 * block.getInt()];
+        block.asIntBuffer().get(planes).get(runs);
+        int at = block.position() + Integer.BYTES * (planes.length + runs.length);
+        filled += (block.limit() - at) / ownWidth;
+        if (ownWidth > width) {
+            values = widened(values);
+            width = Double.BYTES;
+        } else if (ownWidth < width) {
+            block = ByteBuffer.wrap(widened(bytes.substring(at).toByteArray()));
+            at = 0;
+        }
+        for (int plane : planes) {
+            for (int run = 0; run < runs.length; run += 2) {
+                int length = runs[run + 1] * width;
+                block.get(at, values, (plane * selection.places() + runs[run]) * width, length);
+                at += length;
             }
         }
     }
 
-    private void scatter(double[] plane, int[] places, int start) {
-        for (int i = 0; i < places.length; i++) {
-            values[start + places[i]] = plane[i];
+    private static byte[] widened(byte[] floats) {
+        byte[] doubles = new byte[2 * floats.length];
+        for (int i = 0; i < floats.length / Float.BYTES; i++) {
+            DOUBLES.set(doubles, i * Double.BYTES, (double) (float) FLOATS.get(floats, i * Float.BYTES));
         }
+        return doubles;
     }
 
     /** How many values have come. */
@@ -65,36 +76,12 @@ final class CellSlab {
     }
 
     void send(Consumer<CellValues> client) {
-        for (int from = 0; from < values.length; from += VALUES_A_REPLY) {
-            int count = Math.min(VALUES_A_REPLY, values.length - from);
-            boolean areNarrow = areNarrow(from, count);
+        for (int from = 0; from < values.length; from += BYTES_A_REPLY) {
             client.accept(CellValues.newBuilder()
-                    .setValues(UnsafeByteOperations.unsafeWrap(areNarrow ? narrow(from, count) : wide(from, count)))
-                    .setAreNarrow(areNarrow)
+                    .setValues(UnsafeByteOperations.unsafeWrap(
+                            values, from, Math.min(BYTES_A_REPLY, values.length - from)))
+                    .setAreNarrow(width == Float.BYTES)
                     .build());
         }
-    }
-
-    private boolean areNarrow(int from, int count) {
-        for (int i = from; i < from + count; i++) {
-            if (Math.abs((float) values[i] - values[i]) > 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private byte[] narrow(int from, int count) {
-        byte[] bytes = new byte[count * Float.BYTES];
-        for (int i = 0; i < count; i++) {
-            FLOATS.set(bytes, i * Float.BYTES, (float) values[from + i]);
-        }
-        return bytes;
-    }
-
-    private byte[] wide(int from, int count) {
-        ByteBuffer bytes = ByteBuffer.allocate(count * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        bytes.asDoubleBuffer().put(values, from, count);
-        return bytes.array();
     }
 }

@@ -72,7 +72,7 @@ record ExcerptExchange(PeerNetwork network, CatalogView catalog, DataServices da
         });
     }
 
-    /** Likewise, for the blocks of a {@link CellPicker}, which are handed on one at a time. */
+    /** Likewise, for the blocks of a {@link ValuePicker}, which are handed on one at a time. */
     List<Source> pick(
             ExportPlan plan,
             CellSelectionProto selection,
@@ -156,7 +156,7 @@ record ExcerptExchange(PeerNetwork network, CatalogView catalog, DataServices da
         PickedCells.Builder reply = PickedCells.newBuilder();
         AtomicLong bytes = new AtomicLong();
         Stopwatch age = new Stopwatch();
-        CellPicker picker = new CellPicker(selection);
+        ValuePicker picker = new ValuePicker(selection);
         data.pieceTasks()
                 .runEach(
                         request.getSourcesCount(),

@@ -21,10 +21,11 @@ import org.trixel.piece.codec.BlockBuffer;
 /**
  * Decodes a selection's values at their holder, so that only those leave it. Not thread-safe.
  *
- * <p>Each patch gives a block, which {@link CellSlab} reads. It is little-endian: the numbers of planes and of places,
- * then the planes and the places, all as int32; and then float64 values by layer, plane and place.
+ * <p>Each layer of a patch gives a block, which {@link CellSlab} reads. It is little-endian, and begins with int32s:
+ * the width of a value, the numbers of planes and of runs, each plane's number in the slab, and each run's first place
+ * and length. The values follow, by plane and run, as float32 if that loses nothing and otherwise as float64.
  */
-final class CellPicker {
+final class ValuePicker {
     private final CellSelection selection;
     private final BlockBuffer buffer = new BlockBuffer();
     private final double[] decoded = new double[Patch.MAX_CELLS];
@@ -35,7 +36,12 @@ final class CellPicker {
     private int[] places = new int[Patch.MAX_CELLS];
     private int count;
 
-    CellPicker(CellSelection selection) {
+    /** The index, in those lists, at which each run of neighbouring cells and places starts; and then their end. */
+    private int[] runs = {};
+
+    private double[] picked = {};
+
+    ValuePicker(CellSelection selection) {
         this.selection = selection;
     }
 
@@ -56,9 +62,10 @@ final class CellPicker {
                 keepPointsAt(indexes);
             }
             if (count > 0) {
-                ByteBuffer block =
-                        selection.isTrack() ? ofTrack(patch, indexes, steps) : ofSteps(patch, indexes, steps);
-                blocks.add(UnsafeByteOperations.unsafeWrap(block.array()));
+                findRuns();
+                for (int layer = 0; layer < selection.layerCount(); layer++) {
+                    blocks.add(UnsafeByteOperations.unsafeWrap(blockOf(patch, layer, indexes, steps)));
+                }
             }
             YieldPoint.offer();
         }
@@ -116,54 +123,81 @@ final class CellPicker {
         }
     }
 
-    private ByteBuffer ofSteps(Patch patch, int[] indexes, int[] steps) {
-        ByteBuffer block = begin(IntStream.of(steps).map(step -> indexes[step]).toArray());
-        byte[] bytes = block.array();
-        int at = block.position();
-        for (int index = 0; index < selection.layerCount(); index++) {
-            Layer layer = patch.layer(selection.layer(index), buffer);
-            for (int step : steps) {
-                layer.decode(step, decoded);
-                gather(decoded, cells, count, bytes, at);
-                at += count * Double.BYTES;
+    private void findRuns() {
+        int[] starts = new int[count + 1];
+        int found = 1;
+        for (int i = 1; i <= count; i++) {
+            if (i == count || cells[i] != cells[i - 1] + 1 || places[i] != places[i - 1] + 1) {
+                starts[found++] = i;
             }
         }
-        return block;
+        runs = Arrays.copyOf(starts, found);
     }
 
-    private static void gather(double[] values, int[] cells, int count, byte[] bytes, int at) {
+    /** @param steps the patch's that are selected, and {@code indexes} where each of its steps is in the selection */
+    private byte[] blockOf(Patch patch, int layerIndex, int[] indexes, int[] steps) {
+        int planes = selection.isTrack() ? 1 : steps.length;
+        int size = planes * count;
+        picked = picked.length < size ? new double[size] : picked;
+        Layer layer = patch.layer(selection.layer(layerIndex), buffer);
+        for (int i = 0; i < steps.length; i++) {
+            if (selection.isTrack()) {
+                pickPoints(layer, steps[i], indexes[steps[i]]);
+            } else {
+                pickRuns(layer, steps[i], i * count);
+            }
+        }
+        int header = Integer.BYTES * (3 + planes + 2 * (runs.length - 1));
+        byte[] bytes = new byte[header + Float.BYTES * size];
+        boolean areNarrow = narrow(picked, size, bytes, header);
+        if (!areNarrow) {
+            bytes = new byte[header + Double.BYTES * size];
+        }
+        MemoryAccount.current().add(MemoryUse.PIECES, bytes.length);
+        ByteBuffer block = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        block.putInt(areNarrow ? Float.BYTES : Double.BYTES).putInt(planes).putInt(runs.length - 1);
+        for (int i = 0; i < planes; i++) {
+            block.putInt(layerIndex * selection.planes() + (selection.isTrack() ? 0 : indexes[steps[i]]));
+        }
+        for (int run = 1; run < runs.length; run++) {
+            block.putInt(places[runs[run - 1]]).putInt(runs[run] - runs[run - 1]);
+        }
+        if (!areNarrow) {
+            block.asDoubleBuffer().put(picked, 0, size);
+        }
+        return bytes;
+    }
+
+    private void pickRuns(Layer layer, int step, int at) {
+        layer.decode(step, decoded);
+        for (int run = 1; run < runs.length; run++) {
+            int start = runs[run - 1];
+            System.arraycopy(decoded, cells[start], picked, at + start, runs[run] - start);
+        }
+    }
+
+    private void pickPoints(Layer layer, int step, int index) {
+        boolean isDecoded = false;
         for (int i = 0; i < count; i++) {
-            CellSlab.DOUBLES.set(bytes, at + i * Double.BYTES, values[cells[i]]);
-        }
-    }
-
-    private ByteBuffer ofTrack(Patch patch, int[] indexes, int[] steps) {
-        ByteBuffer block = begin(new int[] {0});
-        for (int index = 0; index < selection.layerCount(); index++) {
-            Layer layer = patch.layer(selection.layer(index), buffer);
-            for (int step : steps) {
-                boolean isDecoded = false;
-                for (int i = 0; i < count; i++) {
-                    if (selection.stepOfPoint(places[i]) == indexes[step]) {
-                        if (!isDecoded) {
-                            layer.decode(step, decoded);
-                            isDecoded = true;
-                        }
-                        block.putDouble(block.position() + (index * count + i) * Double.BYTES, decoded[cells[i]]);
-                    }
+            if (selection.stepOfPoint(places[i]) == index) {
+                if (!isDecoded) {
+                    layer.decode(step, decoded);
+                    isDecoded = true;
                 }
+                picked[i] = decoded[cells[i]];
             }
         }
-        return block;
     }
 
-    /** Its position is that of the first value. */
-    private ByteBuffer begin(int[] planes) {
-        int size = Integer.BYTES * (2 + planes.length + count)
-                + Double.BYTES * selection.layerCount() * planes.length * count;
-        MemoryAccount.current().add(MemoryUse.PIECES, size);
-        ByteBuffer block = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
-        block.asIntBuffer().put(planes.length).put(count).put(planes).put(places, 0, count);
-        return block.position(Integer.BYTES * (2 + planes.length + count));
+    /** Writes values as float32, and gives up at the first that would change. */
+    private static boolean narrow(double[] values, int count, byte[] bytes, int at) {
+        for (int i = 0; i < count; i++) {
+            float value = (float) values[i];
+            if (Math.abs(value - values[i]) > 0) {
+                return false;
+            }
+            CellSlab.FLOATS.set(bytes, at + i * Float.BYTES, value);
+        }
+        return true;
     }
 }
