@@ -61,7 +61,9 @@ def main(folder: Path, parts: list[str]) -> None:
             data = made(name)
             data.to_netcdf(folder / f"{name}-plain.nc")
             chunks = (1 if name == "hourly" else 32, *data.t.shape[1:])
-            data.to_netcdf(folder / f"{name}-deflated.nc", encoding={"t": {"complevel": 1, "zlib": True, "chunksizes": chunks}})
+            data.to_netcdf(
+                folder / f"{name}-deflated.nc", encoding={"t": {"complevel": 1, "zlib": True, "chunksizes": chunks}}
+            )
         if f"cells_{name}" not in store:
             store.ingest(f"cells_{name}", folder / f"{name}-plain.nc", create=True)
     openers: dict[str, Callable[[str], xr.Dataset]] = {

@@ -180,9 +180,9 @@ def test_it_pickles_without_cells(store, data, name, fetched):
     xr.testing.assert_equal(pickle.loads(pickled), data[name])
 
 
-def test_a_swath_is_its_granules_in_order_of_time(store, opened, data):
+def test_a_swath_is_its_granules_in_order_of_name(store, opened, data):
     later, earlier = notebook_data.swath(1, "2015-02-10", 5000), notebook_data.swath(2, "2015-01-01", 300)
-    for name, each in {"a": later, "b": earlier}.items():
+    for name, each in {"b": later, "a": earlier}.items():
         each["lon"] = each.lon % 360
         each["band"] = ("band", [4.0, 11.0])
         each["radiance"] = each.wind * each.band

@@ -9,7 +9,7 @@ import numpy as np
 from ..numerics.aggregates import aggregate
 from .expressions import WEIGHT, Variable, evaluate
 from .functions import is_true
-from .groups import Steps
+from .groups import Steps, SwathCells
 from .matching import Drivers, Partners, values_at
 from .result import Result
 from .stamps import shift_of
@@ -20,7 +20,8 @@ def execute(job, snapshot):
     scan = _Scan(job, snapshot)
     if isinstance(job.time_groups, Steps):
         job.time_groups.find({unit.key: shift_of(job, unit) for unit in job.driver.units_at(snapshot)})
-    for unit in job.driver.units_at(snapshot):
+    units = job.driver.units_at(snapshot)
+    for unit in sorted(units, key=lambda unit: unit.key) if isinstance(job.space_groups, SwathCells) else units:
         shift = shift_of(job, unit)
         cells = _driving_cells(job, unit, shift)
         if len(cells):
@@ -50,7 +51,7 @@ class _Scan:
     def __init__(self, job, snapshot):
         self.job = job
         self.partner_units = {alias: join.dataset.units_at(snapshot) for alias, join in job.joins.items()}
-        self.cells_scanned = 0
+        self.cells_scanned = self.earlier_cells = 0
         self.running, self.restart_period = {}, None
         self.unmatched = dict.fromkeys(job.joins, 0)
         self.outer_groups, self.space_groups = [np.arange(0)], [np.arange(0)]
@@ -68,6 +69,7 @@ class _Scan:
                 self.running, self.restart_period = {}, period
         for values in itertools.product(*(each.members.numbers for each in job.loops.values())):
             self._visit_once(drivers, partners, dict(zip(job.loops, values, strict=True)))
+        self.earlier_cells += len(drivers.unit.positions)
 
     def _visit_once(self, drivers, partners, loop_values):
         job, size = self.job, len(drivers.cells)
@@ -114,7 +116,7 @@ class _Scan:
         by_index = getattr(job.space_groups, "by_index", False)
         members, groups, *weights = job.space_groups.assign((drivers.cells if by_index else drivers.positions)[kept])
         kept = kept[members]
-        self.space_groups.append(groups)
+        self.space_groups.append(groups + self.earlier_cells * isinstance(job.space_groups, SwathCells))
         self.outer_groups.append(outer[kept])
 
         def of_members(variable):
@@ -128,6 +130,9 @@ class _Scan:
         space, in_space = dict(self.job.space_groups.dimensions), np.concatenate(self.space_groups)
         if "trixel" in space:
             space["trixel"], in_space = np.unique(in_space, return_inverse=True)
+        if "cell" in space:
+            kept, in_space = np.unique(in_space, return_inverse=True)
+            space["cell"] = np.arange(max(1, len(kept)))
         groups = np.concatenate(self.outer_groups) * math.prod(map(len, space.values())) + in_space
         return self.job.time_groups.dimensions | {name: by.labels for name, by in self.job.by.items()} | space, groups
 

@@ -19,12 +19,18 @@ _CYCLES = {"hour_of_day": range(24), "day_of_year": range(1, 367), "month_of_yea
 
 def parse_groups(document, time, driver, region, folder, find_dataset):
     """Returns the groupings in time and in space."""
-    mapping(document, "group", optional=("time", "degrees", "trixel", "regions", "grid", "keep", "by", "regrid"))
+    mapping(
+        document, "group", optional=("time", "degrees", "trixel", "cells", "regions", "grid", "keep", "by", "regrid")
+    )
     require(len(document.keys() - {"time", "keep", "by", "regrid"}) <= 1, "there can be only one grouping in space")
     if "regrid" in document:
         in_space = parse_regrid(document, driver, region, folder, find_dataset)
     elif "grid" in document:
         in_space = parse_grid(document["grid"], driver, region, find_dataset)
+    elif "cells" in document:
+        require(document["cells"] == "each", "cells must be 'each'")
+        require(driver.geometry == "swath" and "time" not in document, "only a swath groups by cells, and not by time")
+        in_space = SwathCells()
     else:
         in_space = _in_space(document, region, folder)
     in_time = parse_time_groups(document.get("time"), time, driver)
@@ -183,6 +189,16 @@ class Trixels:
 
     def assign(self, positions):
         return np.arange(len(positions)), trixel_ids(positions, self.level)
+
+
+class SwathCells:
+    """Its groups are a granule's cells, by index. The scan tells granules apart."""
+
+    dimensions = {"cell": None}
+    by_index = True
+
+    def assign(self, cells: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        return np.arange(len(cells)), cells
 
 
 class Regions:

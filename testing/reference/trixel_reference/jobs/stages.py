@@ -134,7 +134,7 @@ class Stage:
 
 def _grid_of(groups: Any) -> tuple[Grid, np.ndarray]:
     """Returns the grid, and for each of its columns that of the result."""
-    require("trixel" not in groups.dimensions, "these groups make no grid")
+    require(not {"trixel", "cell"} & groups.dimensions.keys(), "these groups make no grid")
     (rows, south, north), (columns, west, east) = (
         groups.extents(name) if name in groups.dimensions else _WHOLE[name] for name in ("lat", "lon")
     )

@@ -1,4 +1,4 @@
-"""Reads a swath's cells as rows: granule after granule in order of time, and within each in the order of its file."""
+"""Reads a swath's cells as rows: granule after granule in order of name, and within each in the order of its file."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -26,8 +26,8 @@ _LAYERS_A_REQUEST = 1024
 class Granule(NamedTuple):
     """`cells` is exact only in the window of everything, and for a granule from format 8 or later."""
 
-    start: int
     name: str
+    start: int
     end: int
     cells: int
 
@@ -59,7 +59,7 @@ class Rows(NamedTuple):
 def granules_in(export: Export, window: ExportWindow) -> list[Granule]:
     found: dict[str, Granule] = {}
     for unit in export.units(window):
-        known = found.get(unit.granule, Granule(unit.times.start, unit.granule, unit.times.end, 0))
+        known = found.get(unit.granule, Granule(unit.granule, unit.times.start, unit.times.end, 0))
         found[unit.granule] = known._replace(end=unit.times.end, cells=known.cells + unit.cells)
     return sorted(found.values())
 

@@ -47,7 +47,7 @@ class MemoryTable:
 
 
 def is_sparse(layout: LayoutProto) -> bool:
-    return any(axis.HasField("trixel_level") for axis in layout.axes)
+    return any(axis.WhichOneof("kind") in ("trixel_level", "cells") for axis in layout.axes)
 
 
 class Assembly(ExitStack):
@@ -100,7 +100,7 @@ class Assembly(ExitStack):
 
 
 class _SparseGroups:
-    """Groups by trixel wait on disk until all their ids are known. Only the ids, and then one period, are in memory."""
+    """Sparse groups wait on disk until all their ids are known. Only the ids, and then one period, are in memory."""
 
     def __init__(self, layout: LayoutProto, file: IO[bytes]) -> None:
         self._layout = layout
@@ -125,9 +125,11 @@ class _SparseGroups:
                 self._ids = [np.unique(np.concatenate(self._ids))]
 
     def write_to(self, table: Table) -> None:
-        # A file cannot have an empty dimension, so a result without groups lists the first trixel.
-        ids = np.unique(np.concatenate(self._ids) if self._runs else [8 << 2 * self._layout.axes[-1].trixel_level])
-        table.begin(header := Header.of(self._layout).with_trixels(ids))
+        # A file cannot have an empty dimension, so a result without groups lists an empty one.
+        axis = self._layout.axes[-1]
+        may_be_empty = axis.cells and isinstance(table, MemoryTable)
+        ids = np.unique(np.concatenate(self._ids) if self._runs or may_be_empty else [8 << 2 * axis.trixel_level])
+        table.begin(header := Header.of(self._layout).with_last(np.arange(len(ids)) if axis.cells else ids))
         when_empty = np.array([[entry.when_empty] for entry in self._layout.entries])
         for period in range(math.prod(header.shape[:-1])):
             values = when_empty.repeat(len(ids), axis=1)

@@ -50,11 +50,11 @@ class Header:
     def shape(self) -> tuple[int, ...]:
         return tuple(self.sizes.values())
 
-    def with_trixels(self, ids: NDArray[np.int64]) -> Self:
-        """The nodes leave that dimension empty, since its ids are known only once all groups have come."""
-        empty = self.coordinates["trixel"]
-        trixel = xr.Variable(empty.dims, ids.astype(empty.dtype), empty.attrs)
-        return replace(self, sizes=self.sizes | {"trixel": len(ids)}, coordinates=self.coordinates | {"trixel": trixel})
+    def with_last(self, labels: NDArray[np.int64]) -> Self:
+        """The nodes leave a sparse dimension empty, since its labels are known only once all groups have come."""
+        empty = self.coordinates[name := list(self.sizes)[-1]]
+        filled = xr.Variable(empty.dims, labels.astype(empty.dtype), empty.attrs)
+        return replace(self, sizes=self.sizes | {name: len(labels)}, coordinates=self.coordinates | {name: filled})
 
     def decoded(self, values: Mapping[str, Any]) -> xr.Dataset:
         """The dataset that xarray would open from such a file."""

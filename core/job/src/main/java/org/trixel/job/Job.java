@@ -19,6 +19,7 @@ import org.trixel.job.expression.JobFormulas;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.SwathCells;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.job.join.Join;
 import org.trixel.job.text.JobFormats;
@@ -100,6 +101,12 @@ public final class Job {
     public Job withPeriods(TimeGroups periods) {
         return new Job(
                 spec, driver, joins, gridDataset, inputs, exchangingAliases, formulas, grouping.withTime(periods));
+    }
+
+    /** For a job that groups by cells, once its granules are known. */
+    public Job withPlaces(SwathCells cells) {
+        return new Job(
+                spec, driver, joins, gridDataset, inputs, exchangingAliases, formulas, grouping.withSpace(cells));
     }
 
     /** The same joins and aggregates, with other groups, and a filter that reads no more than this job does. */
@@ -318,9 +325,17 @@ public final class Job {
         return grouping.groupsPerChunk();
     }
 
-    /** The size of the result's values. Only a result by trixel is bounded by the driving cells. Saturates. */
+    /** The size of the result's values. Only a sparse result is bounded by the driving cells. Saturates. */
     public long resultBytes(long drivingCellsAtMost) {
-        long groups = grouping.isSparse() ? Math.min(grouping.count(), drivingCellsAtMost) : grouping.count();
+        long groups = grouping.isSparse()
+                ? Math.min(
+                        grouping.count(),
+                        LongMath.saturatedMultiply(
+                                drivingCellsAtMost,
+                                spaceGroups() instanceof SwathCells
+                                        ? grouping.by().count()
+                                        : 1))
+                : grouping.count();
         return LongMath.saturatedMultiply(
                 groups, (long) Double.BYTES * entries().size());
     }

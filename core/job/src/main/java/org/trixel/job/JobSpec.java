@@ -74,7 +74,8 @@ public final class JobSpec {
                 "restart");
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
-        root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by", "regrid");
+        root.get("group")
+                .withKeys("degrees", "trixel", "cells", "regions", "label", "time", "grid", "keep", "by", "regrid");
         JobField reuse = root.get("reuse");
         boolean forbidsReuse = reuse.isSingleValue() && reuse.text().equalsIgnoreCase("false");
         return new JobSpec(text, root, JobFormats.NEWEST, outerMayReuse && !forbidsReuse);

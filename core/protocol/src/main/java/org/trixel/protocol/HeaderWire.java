@@ -26,8 +26,8 @@ public final class HeaderWire {
 
     public static HeaderProto encode(ResultLayout layout) {
         List<ResultDimension> dimensions = layout.axes().stream()
-                .map(axis -> axis instanceof ResultAxis.Trixels(int level)
-                        ? ResultDimension.trixels(level, 0, _ -> 0)
+                .map(axis -> axis instanceof ResultAxis.Sparse sparse
+                        ? ResultDimension.of(sparse, 0, _ -> 0)
                         : ResultDimension.of(axis))
                 .toList();
         return new HeaderWire(new ResultTable(layout, dimensions)).encode();

@@ -178,6 +178,7 @@ public final class ResultWire {
                         .addAllLatitudes(Ints.asList(cells.latitudes()))
                         .addAllLongitudes(Ints.asList(cells.longitudes()));
             case ResultAxis.Trixels trixels -> message.setTrixelLevel(trixels.level());
+            case ResultAxis.Cells _ -> message.setCells(true);
         }
     }
 
@@ -227,6 +228,7 @@ public final class ResultWire {
                         axis.getCurvilinear().getLength(),
                         Ints.toArray(axis.getCurvilinear().getLatitudesList()),
                         Ints.toArray(axis.getCurvilinear().getLongitudesList()));
+            case CELLS -> new ResultAxis.Cells();
             case TRIXEL_LEVEL -> new ResultAxis.Trixels(axis.getTrixelLevel());
             case KIND_NOT_SET -> throw new IllegalArgumentException("The result has an axis of an unknown kind");
         };

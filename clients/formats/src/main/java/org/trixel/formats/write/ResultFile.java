@@ -61,7 +61,7 @@ public final class ResultFile implements ResultSink, AutoCloseable {
 
     private ResultAssembly assemblyFor(ResultLayout layout) throws IOException {
         Path output = staging.output();
-        if (layout.axes().stream().anyMatch(ResultAxis.Trixels.class::isInstance)) {
+        if (layout.axes().stream().anyMatch(ResultAxis.Sparse.class::isInstance)) {
             return new SparseAssembly(
                     layout, staging.scratch(), dimensions -> format.open(output, new ResultTable(layout, dimensions)));
         }

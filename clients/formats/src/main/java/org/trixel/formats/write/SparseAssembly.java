@@ -23,7 +23,7 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultTable;
 
 /**
- * An external merge sort for a result grouped by trixel, whose axis of trixel ids is known only when all blocks have
+ * An external merge sort for a result grouped by trixel or by cells, whose axis of ids is known only when all blocks have
  * arrived. Until then the blocks are kept on disk as sorted <i>runs</i>: the groups of one period in ascending order of
  * id, each an id and then its values. Merging the runs gives the axis, and a second pass writes the values.
  */
@@ -85,13 +85,13 @@ final class SparseAssembly implements ResultAssembly {
 
     @Override
     public void finish() throws IOException {
-        int level = ((ResultAxis.Trixels) layout.axes().getLast()).level();
+        var sparse = (ResultAxis.Sparse) layout.axes().getLast();
         groups.seal();
-        mergeIds(level);
+        mergeIds(sparse instanceof ResultAxis.Trixels(int level) ? 8L << 2 * level : 1);
         List<ResultDimension> dimensions = new ArrayList<>();
         layout.axes().subList(0, layout.axes().size() - 1).forEach(axis -> dimensions.add(ResultDimension.of(axis)));
         long periods = ResultTable.groupCount(dimensions);
-        dimensions.add(ResultDimension.trixels(level, Math.toIntExact(ids.size()), i -> (double) ids.get(i)));
+        dimensions.add(ResultDimension.of(sparse, Math.toIntExact(ids.size()), i -> (double) ids.get(i)));
 
         try (TableWriter writer = opener.open(dimensions)) {
             for (int period = 0; period < periods; period++) {
@@ -109,11 +109,11 @@ final class SparseAssembly implements ResultAssembly {
         }
     }
 
-    private void mergeIds(int level) throws IOException {
+    private void mergeIds(long anyId) throws IOException {
         Queue<Run> heads = new PriorityQueue<>(Comparator.comparingLong(Run::id));
         runsByPeriod.values().forEach(runs -> runs.forEach(run -> heads.add(new Run(run.at, run.end))));
         if (heads.isEmpty()) {
-            ids.add(8L << 2 * level); // NetCDF has no empty dimensions, so list one empty group.
+            ids.add(anyId); // NetCDF has no empty dimensions, so list one empty group.
         }
         long last = 0;
         for (Run run = heads.poll(); run != null; run = heads.poll()) {

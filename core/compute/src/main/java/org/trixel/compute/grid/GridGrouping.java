@@ -13,6 +13,7 @@ import org.trixel.job.group.Chunk;
 import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.SwathCells;
 import org.trixel.piece.GridPatch;
 
 /**
@@ -33,7 +34,7 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
             case GroupLattice groups ->
                 byBandAndRun(state, footprint.rows(), axes.lattice(rows, columns), groups.columns());
             case SpaceGroups.Whole _ -> byBandAndRun(state, footprint.rows(), axes.lattice(rows, columns), 1);
-            case SpaceGroups.CurvilinearCells _, Regridding _ ->
+            case SpaceGroups.CurvilinearCells _, SwathCells _, Regridding _ ->
                 throw new IllegalArgumentException("GridScanner declines these groups");
             case SpaceGroups.Regions regions -> byRegion(regions, footprint.rows(), rows, columns);
             case SpaceGroups.Trixels _ -> cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());

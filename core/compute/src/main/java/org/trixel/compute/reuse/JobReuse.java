@@ -16,6 +16,7 @@ import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.StampRule;
 import org.trixel.job.group.Stations;
 import org.trixel.job.group.StepPeriods;
+import org.trixel.job.group.SwathCells;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.model.dataset.GridExtents;
@@ -96,6 +97,7 @@ public final class JobReuse {
                 && !job.hasRunningValues()
                 && new StatePlan(job.aggregates()).ranks().isEmpty()
                 && !(job.timeGroups() instanceof StepPeriods)
+                && !(job.spaceGroups() instanceof SwathCells)
                 // Whether such a job is refused is found only by a scan in its own periods.
                 && stamps != StampRule.MIXED
                 && stamps != StampRule.MIXED_IN_EQUAL_YEARS;

@@ -3,14 +3,17 @@ package org.trixel.compute.scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.SwathCells;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
@@ -45,14 +48,14 @@ public final class PatchGrouping {
     /** As for the patch's centres alone, but the extent of scattered points lets it look up each group only once. */
     public static PatchGrouping of(Chunk chunk, CellCentres centres, Patch patch) {
         if (chunk.grouping().space() instanceof SpaceGroups.CurvilinearCells) {
-            Box region = chunk.grouping().region();
-            long[] groups = new long[centres.count()];
-            Arrays.setAll(
-                    groups,
-                    cell -> region.contains(centres.latitudes()[cell], centres.longitudes()[cell])
-                            ? ((PointPatch) patch).indexInFile(cell)
-                            : OUTSIDE);
-            return of(chunk, groups);
+            return ofCells(chunk, centres, ((PointPatch) patch)::indexInFile);
+        }
+        if (chunk.grouping().space() instanceof SwathCells cells) {
+            long first = cells.firstGroupOf(((IngestUnit.Granule) patch.unit(0)).name());
+            return ofCells(
+                    chunk,
+                    centres,
+                    cell -> first < 0 ? OUTSIDE : SwathCells.groupOf(first, ((PointPatch) patch).indexInFile(cell)));
         }
         if (patch instanceof PointPatch && chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
             DegreeBoxes boxes = new DegreeBoxes(degrees.microdegrees(), patch.extent());
@@ -66,6 +69,17 @@ public final class PatchGrouping {
             }
         }
         return of(chunk, centres);
+    }
+
+    private static PatchGrouping ofCells(Chunk chunk, CellCentres centres, IntToLongFunction groupOfCell) {
+        Box region = chunk.grouping().region();
+        long[] groups = new long[centres.count()];
+        Arrays.setAll(
+                groups,
+                cell -> region.contains(centres.latitudes()[cell], centres.longitudes()[cell])
+                        ? groupOfCell.applyAsLong(cell)
+                        : OUTSIDE);
+        return of(chunk, groups);
     }
 
     public static boolean holdsAll(Box region, Box extent) {
@@ -108,7 +122,7 @@ public final class PatchGrouping {
         return switch (chunk.grouping().space()) {
             case SpaceGroups.Whole _ -> of(chunk, centres, (_, _) -> 0);
             case GroupLattice lattice -> of(chunk, centres, lattice::groupOf);
-            case SpaceGroups.CurvilinearCells _, Regridding _ ->
+            case SpaceGroups.CurvilinearCells _, SwathCells _, Regridding _ ->
                 throw new IllegalArgumentException("These groups do not follow from centres alone");
             case SpaceGroups.Trixels(int level) -> of(chunk, centres, new HtmLocator(level)::idOf);
             case SpaceGroups.Regions regions -> ofRegions(regions, centres, of(chunk, centres, (_, _) -> 0).cells);

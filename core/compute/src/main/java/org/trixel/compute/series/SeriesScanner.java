@@ -25,6 +25,7 @@ import org.trixel.job.group.GridCells;
 import org.trixel.job.group.MergedLattice;
 import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.SwathCells;
 import org.trixel.job.group.ValueAxis;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
@@ -84,7 +85,7 @@ public final class SeriesScanner implements TileScanner {
             case Regridding _ -> true;
             case GridCells _ -> job.hasRunningValues() || (job.where().isEmpty() && joinsOnlyStages(job));
             case SpaceGroups.Whole _, SpaceGroups.Degrees _, MergedLattice _ -> job.hasRunningValues();
-            case SpaceGroups.CurvilinearCells _, SpaceGroups.Regions _, SpaceGroups.Trixels _ -> false;
+            case SpaceGroups.CurvilinearCells _, SwathCells _, SpaceGroups.Regions _, SpaceGroups.Trixels _ -> false;
         };
     }
 

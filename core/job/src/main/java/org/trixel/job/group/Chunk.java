@@ -16,7 +16,7 @@ import org.trixel.model.time.TimeRange;
 /**
  * A part of a result that is computed, delivered and retried on its own: a range of periods, of categories and of space
  * groups, ends excluded. The coordinator of a job hands each chunk to a merger, which scans the tiles that it
- * {@link #mayTouch(Tile) may touch}. A chunk is <i>sparse</i> if the job groups by trixel, and otherwise <i>dense</i>.
+ * {@link #mayTouch(Tile) may touch}. A chunk is <i>sparse</i> if the job groups by trixel or by cells, and otherwise <i>dense</i>.
  *
  * <p>Every driving cell in the job's time and region is counted as scanned by exactly one chunk: the one that holds its
  * period, its space group and the first category. Regions play no part in that, since every chunk has them all.
@@ -199,6 +199,9 @@ public record Chunk(
     }
 
     public boolean mayTouch(TimeRange period) {
+        if (grouping.space() instanceof SwathCells cells && !cells.mayTouch(firstSpace, endSpace, period)) {
+            return false;
+        }
         TimeRange times = grouping.stamps().timesOf(period);
         return grouping.restarts().isPresent()
                 ? times.overlaps(spanSinceRestart())
@@ -227,6 +230,11 @@ public record Chunk(
             return List.of(
                     new Chunk(grouping, firstPeriod, middle, firstCategory, endCategory, firstSpace, endSpace),
                     new Chunk(grouping, middle, endPeriod, firstCategory, endCategory, firstSpace, endSpace));
+        }
+        // Halves in space share no tile if they share no granule, so space is halved before the categories.
+        if (grouping.space() instanceof SwathCells cells && spaceCount() > 1) {
+            long middle = cells.middleOf(firstSpace, endSpace);
+            return List.of(withSpace(firstSpace, middle), withSpace(middle, endSpace));
         }
         if (categoryCount() > 1) {
             int middle = firstCategory + categoryCount() / 2;

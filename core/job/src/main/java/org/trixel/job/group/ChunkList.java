@@ -117,7 +117,8 @@ public final class ChunkList extends AbstractList<Chunk> implements RandomAccess
         return switch (space) {
             case RowsAndColumns map -> OptionalInt.of(map.columns());
             case SpaceGroups.CurvilinearCells cells -> OptionalInt.of(cells.columns());
-            case SpaceGroups.Whole _, Stations _, SpaceGroups.Trixels _, SpaceGroups.Regions _ -> OptionalInt.empty();
+            case SpaceGroups.Whole _, Stations _, SwathCells _, SpaceGroups.Trixels _, SpaceGroups.Regions _ ->
+                OptionalInt.empty();
         };
     }
 

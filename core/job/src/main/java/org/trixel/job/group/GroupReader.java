@@ -129,7 +129,7 @@ public final class GroupReader {
     }
 
     private SpaceGroups spaceGroups(Box region, String regionsGeoJson) {
-        List<String> keys = Stream.of("degrees", "grid", "trixel", "regions")
+        List<String> keys = Stream.of("degrees", "grid", "trixel", "cells", "regions")
                 .filter(key -> group.get(key).isPresent())
                 .toList();
         JobField label = group.get("label");
@@ -151,8 +151,23 @@ public final class GroupReader {
             case "degrees" -> new SpaceGroups.Degrees(microdegrees(field), region);
             case "grid" -> regrid.isPresent() ? regridded(gridCells(field, region)) : gridCells(field, region);
             case "trixel" -> new SpaceGroups.Trixels(field.wholeNumber(0, Trixel.MAX_LEVEL));
+            case "cells" -> swathCells(field);
             default -> regions(field.text(), regionsGeoJson, label.optional().map(JobField::text), region);
         };
+    }
+
+    private SpaceGroups swathCells(JobField field) {
+        var _ = field.oneOf("each");
+        formats.requireFormat9(field, "Grouping by cells");
+        if (!(driver.schema().geometry() instanceof Geometry.Swath)) {
+            throw field.refusal(
+                    "'%s' is a grid. For each of its cells, write 'grid: %s' and 'time: step'.",
+                    driver.name(), driver.name());
+        }
+        if (group.get("time").isPresent()) {
+            throw group.get("time").refusal("each cell has one time. Remove this, and compute 'max(time)' to see it.");
+        }
+        return new SwathCells(List.of());
     }
 
     private SpaceGroups regions(String regions, String fileContent, Optional<String> label, Box region) {

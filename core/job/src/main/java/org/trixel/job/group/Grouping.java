@@ -28,7 +28,9 @@ public record Grouping(
         Optional<TimeGroups> restarts,
         boolean mayCutSpaceFirst) {
     public Grouping {
-        if (space instanceof SpaceGroups.Trixels) {
+        if (space instanceof SwathCells) {
+            ResultLimits.checkValuesOfACell(by.count());
+        } else if (space instanceof SpaceGroups.Trixels) {
             ResultLimits.checkCategories((long) time.count() * by.count());
         } else {
             ResultLimits.checkGroups(time.count(), LongMath.saturatedMultiply(by.count(), space.count()));
@@ -41,7 +43,7 @@ public record Grouping(
     }
 
     public boolean isSparse() {
-        return space instanceof SpaceGroups.Trixels;
+        return space instanceof SpaceGroups.Trixels || space instanceof SwathCells;
     }
 
     /** Empty groups included. Saturates. */
@@ -67,6 +69,10 @@ public record Grouping(
 
     public Grouping withTime(TimeGroups periods) {
         return new Grouping(periods, by, space, region, groupsPerChunk, stamps, restarts, mayCutSpaceFirst);
+    }
+
+    public Grouping withSpace(SpaceGroups places) {
+        return new Grouping(time, by, places, region, groupsPerChunk, stamps, restarts, mayCutSpaceFirst);
     }
 
     public Grouping withRestarts(TimeGroups periods) {

@@ -11,6 +11,9 @@ final class ResultLimits {
     /** Their latitudes and longitudes travel in one message. */
     private static final int MAX_POSITIONS = 4_000_000;
 
+    /** So that a key of a chunk of {@link SwathCells} fits in a long. */
+    private static final int MAX_CATEGORIES_OF_A_CELL = 1 << 10;
+
     private ResultLimits() {}
 
     static void checkPositions(long cells) {
@@ -55,6 +58,16 @@ final class ResultLimits {
                     "The result would have %,d or more groups at each place, and the limit is %,d. Use fewer groups in 'by'.",
                     count,
                     Integer.MAX_VALUE);
+        }
+    }
+
+    static void checkValuesOfACell(int categories) {
+        if (categories > MAX_CATEGORIES_OF_A_CELL) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A result by cells would have %,d groups for each, and the limit is %,d. Use fewer groups in 'by'.",
+                    categories,
+                    MAX_CATEGORIES_OF_A_CELL);
         }
     }
 

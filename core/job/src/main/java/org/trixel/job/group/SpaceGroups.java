@@ -8,13 +8,14 @@ import org.trixel.model.result.ResultAxis;
 
 /**
  * Numbers a job's groups in space, from {@link #first} up to, but not including, {@link #end}: from 0 in the order of
- * the result's axes, except that a trixel's number is its id. Positions are in microdegrees. Immutable.
+ * the result's axes, except that trixels and a swath's cells have ids. Positions are in microdegrees. Immutable.
  */
 public sealed interface SpaceGroups
         permits SpaceGroups.Whole,
                 RowsAndColumns,
                 Regridding,
                 SpaceGroups.CurvilinearCells,
+                SwathCells,
                 SpaceGroups.Trixels,
                 SpaceGroups.Regions {
     default long first() {
@@ -36,7 +37,7 @@ public sealed interface SpaceGroups
     default boolean followFromCentres() {
         return switch (this) {
             case Whole _, GroupLattice _, Trixels _, Regions _ -> true;
-            case CurvilinearCells _, Regridding _ -> false;
+            case CurvilinearCells _, SwathCells _, Regridding _ -> false;
         };
     }
 

@@ -70,6 +70,7 @@ public record StageGrid(Geometry.Grid grid, int firstGroupColumn) {
             }
             case SpaceGroups.Trixels _ ->
                 throw group.refusal("a stage cannot group by trixels. Use 'degrees', or a 'grid'.");
+            case SwathCells _ -> throw group.refusal("a stage cannot group by cells. Use 'degrees', or a 'grid'.");
             case SpaceGroups.CurvilinearCells _ -> throw new IllegalArgumentException("These cells lie in no lines");
         };
     }

@@ -94,6 +94,13 @@ public sealed interface ResultAxis {
         }
     }
 
-    /** Its values are known only at the end: the ids that any {@link ResultBlock.Sparse} block names, ascending. */
-    record Trixels(int level) implements ResultAxis {}
+    /** Its groups are known only at the end: the ids that any {@link ResultBlock.Sparse} block names, ascending. */
+    sealed interface Sparse extends ResultAxis {}
+
+    record Trixels(int level) implements Sparse {}
+
+    /** A swath's cells. Their ids give only their order, so a file numbers them from 0. */
+    record Cells() implements Sparse {
+        public static final String NAME = "cell";
+    }
 }

@@ -10,6 +10,6 @@ public sealed interface ResultBlock {
     /** Consecutive groups, counted in row-major order over the result's axes. */
     record Dense(long firstGroup, double[][] values) implements ResultBlock {}
 
-    /** Groups of a result by trixel, each with its index on the time axis (0 if there is none) and its id. */
+    /** Groups of a result by trixel or by cells, each with its index on the time axis (0 if there is none) and its id. */
     record Sparse(int[] periods, long[] trixels, double[][] values) implements ResultBlock {}
 }

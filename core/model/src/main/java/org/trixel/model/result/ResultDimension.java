@@ -91,8 +91,15 @@ public record ResultDimension(
             case ResultAxis.Curvilinear cells -> whole("x", cells.length(), Type.INT, i -> i, "x");
             case ResultAxis.Regions regions ->
                 whole(REGION, regions.names().size(), Type.INT, i -> i, "index of the feature in the regions file");
-            case ResultAxis.Trixels _ ->
-                throw new IllegalArgumentException("The ids of trixels are not known in advance");
+            case ResultAxis.Sparse _ ->
+                throw new IllegalArgumentException("The ids of sparse groups are not known in advance");
+        };
+    }
+
+    public static ResultDimension of(ResultAxis.Sparse axis, int count, IntToDoubleFunction ids) {
+        return switch (axis) {
+            case ResultAxis.Trixels(int level) -> trixels(level, count, ids);
+            case ResultAxis.Cells _ -> whole(ResultAxis.Cells.NAME, count, Type.INT, i -> i, "row of the table");
         };
     }
 

@@ -32,7 +32,7 @@ final class ChunkLocator {
             switch (layout.getAxes(d).getKindCase()) {
                 case TIME, INSTANTS, CYCLE -> places *= isRowOfGrid ? shape[d] : 1;
                 case VALUES -> categories *= shape[d];
-                case LATITUDE, LONGITUDE, REGIONS, TRIXEL_LEVEL, CURVILINEAR, KIND_NOT_SET -> places *= shape[d];
+                case LATITUDE, LONGITUDE, REGIONS, TRIXEL_LEVEL, CELLS, CURVILINEAR, KIND_NOT_SET -> places *= shape[d];
             }
         }
         return new ChunkLocator(chunking, categories, places);

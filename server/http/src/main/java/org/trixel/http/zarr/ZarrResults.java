@@ -175,6 +175,11 @@ public final class ZarrResults {
                 }
             });
             LayoutProto layout = layouts.getFirst().getLayout();
+            if (layout.getAxesList().stream().anyMatch(LayoutProto.Axis::hasCells)) {
+                throw new TrixelException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "A result by cells is not served as Zarr. Fetch it with 'trixel result'.");
+            }
             long[] trixels = layout.getAxesList().stream()
                     .filter(LayoutProto.Axis::hasTrixelLevel)
                     .findAny()

@@ -86,7 +86,7 @@ class Result {
   }
 
   finish() {
-    const trixels = this.axes.find((axis) => axis.kind === "trixelLevel");
+    const trixels = this.axes.find((axis) => axis.kind === "trixelLevel" || axis.kind === "cells");
     if (trixels) trixels.values = Float64Array.from(new Set(this.#blocks.flatMap((block) => block.trixels))).sort();
     if (!this.fits) return;
     this.entries.forEach((entry, e) => {
@@ -98,5 +98,6 @@ class Result {
         float64s(block.values[e]).forEach((value, i) => (entry.values[place(i)] = value));
       }
     });
+    if (trixels?.kind === "cells") trixels.values = trixels.values.map((_, row) => row);
   }
 }

@@ -69,7 +69,7 @@ final class CheckWindow {
                         ResultAxis.Curvilinear _,
                         ResultAxis.Values _,
                         ResultAxis.Regions _,
-                        ResultAxis.Trixels _ ->
+                        ResultAxis.Sparse _ ->
                     throw new IllegalStateException("No job of the benchmark has the axis " + axis);
             }
         }

@@ -50,7 +50,7 @@ final class HeldResult implements ResultSink {
             case ResultAxis.Latitude latitude -> latitude.degrees().length;
             case ResultAxis.Longitude longitude -> longitude.degrees().length;
             case ResultAxis.Regions regions -> regions.names().size();
-            case ResultAxis.Cycle _, ResultAxis.Curvilinear _, ResultAxis.Values _, ResultAxis.Trixels _ ->
+            case ResultAxis.Cycle _, ResultAxis.Curvilinear _, ResultAxis.Values _, ResultAxis.Sparse _ ->
                 throw new IllegalArgumentException("No job of this benchmark groups by " + axis);
         };
     }

@@ -33,6 +33,7 @@ import org.trixel.job.Stage;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.StepPeriods;
+import org.trixel.job.group.SwathCells;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
@@ -124,6 +125,9 @@ public final class JobPlan {
     }
 
     private JobPlan withSteps() {
+        if (job.spaceGroups() instanceof SwathCells) {
+            return with(memory.step(record.getUser(), () -> job.withPlaces(StoredGranules.of(this))), stage);
+        }
         if (!(job.timeGroups() instanceof StepPeriods)) {
             return this;
         }
