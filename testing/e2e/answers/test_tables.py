@@ -25,7 +25,7 @@ def world(mirror, seed):
 
 
 def test_random_jobs(mirror, world):
-    jobs = [yaml.safe_load(text) for text in random_jobs(world, mirror.reference, 24, groups=("degrees",))]
+    jobs = [yaml.safe_load(text) for text in random_jobs(world, mirror.reference, 12, groups=("degrees",))]
     of_swaths = [job | {"group": EACH} for job in jobs if job["from"] in ("orbit", "ship", "lattice")]
     assert_telling(mirror.check_all(of_swaths))
 

@@ -70,8 +70,9 @@ final class JobBinder {
                 spec.formats());
         ValueGroupReader byReader = new ValueGroupReader(names, sets);
         ValueGroups bare = byReader.read(spec.get("group").get("by"));
-        JobFormulas formulas =
+        JobFormulas written =
                 FormulaReader.read(spec.get("running"), spec.get("where"), bare.keys(), spec.get("compute"), names);
+        JobFormulas formulas = spec.get("group").get("cells").isPresent() ? written.countingVisits() : written;
         ValueGroups by = byReader.labelled(bare, spec.get("group").get("by"));
 
         StampRule stamps = stampRule(driver, aliases, formulas);

@@ -29,6 +29,15 @@ public record JobFormulas(
         return new JobFormulas(loops, selections, pairsByMeaning, running, filter, groupKeys, aggregates, entries);
     }
 
+    /** With {@code count(1)} among the aggregates, so that no group with a visit is left out as empty. */
+    public JobFormulas countingVisits() {
+        Aggregate visits = new Aggregate.Count(new Expression.Constant(1));
+        List<Aggregate> all = aggregates.contains(visits)
+                ? aggregates
+                : Stream.concat(aggregates.stream(), Stream.of(visits)).toList();
+        return new JobFormulas(loops, selections, pairsByMeaning, running, where, groupKeys, all, entries);
+    }
+
     /** The layers that may be read from one join, or from {@link Expression.Value#DRIVER}, ascending. */
     public int[] layersOf(int join) {
         BitSet layers = new BitSet();
