@@ -11,6 +11,7 @@ import xarray as xr
 import trixel as tx
 from harness import notebook_data
 from harness.notebook_data import LATITUDE, LONGITUDE, grid
+from harness.users import User
 from trixel.cells import grids
 from trixel.cells.export import Export
 from trixel.engine import Engine
@@ -21,7 +22,7 @@ GRIDS = ["rain", "obs", "model", "land", "d360", "noleap", "ensemble", "backward
 
 @pytest.fixture(scope="module")
 def cluster_options():
-    return {"sites": 1, "nodes_per_site": 3}
+    return {"sites": 1, "nodes_per_site": 3, "max_result_bytes": 1_000_000}
 
 
 @pytest.fixture(scope="module")
@@ -220,3 +221,28 @@ def test_mistakes_are_refused(store, opened):
     ]:
         with pytest.raises(tx.Refused, match=words):
             mistake()
+
+
+def test_a_reader_has_the_rights_and_the_limit_of_an_export(store, cluster, data):
+    with User.add(cluster, "ada").store() as hers:
+        t, track = hers.cells("ensemble").t, hers.cells("track")
+        xr.testing.assert_equal(t.isel(time=0), data["ensemble"].t.isel(time=0))
+        with pytest.raises(tx.Refused, match="1,000,000 bytes.* may not write"):
+            t.load()
+        for name in ("ensemble", "track"):
+            store.restrict(name)
+        for read in t.isel(time=1).load, track.load, lambda: hers.cells("ensemble"), lambda: hers.rows("track"):
+            with pytest.raises(tx.Refused) as refusal:
+                read()
+            assert refusal.value.code == "FORBIDDEN"
+
+
+def test_split_tiles_and_replaced_steps_give_the_same_cells(store, cluster, data):
+    wanted = data["rain"].copy(deep=True)
+    store.ingest("patched", wanted, create=True)
+    wanted.rate[3:7] += 1
+    store.ingest("patched", wanted.isel(time=slice(3, 7)))
+    assert cluster.json("split", "--at=45,2", "--time", "2015-01-31", "2015-02-01", levels=2, parts=2)["split"]
+    xr.testing.assert_equal(store.cells("patched"), wanted)
+    track = {name: ("point", np.arange(500) * 7 % size) for name, size in wanted.sizes.items()}
+    xr.testing.assert_equal(store.cells("patched").isel(track), wanted.isel(track))

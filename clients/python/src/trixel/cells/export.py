@@ -10,10 +10,11 @@ from typing import Self, TypeVar
 
 import numpy as np
 from google.protobuf.message import Message
+from numpy.typing import NDArray
 
 from trixel.catalog import Catalog, Description
+from trixel.errors import Error
 from trixel.query.area import HALF_TURN, POLE
-from trixel.result.header import Values
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.rpc.node import Node, Reply
 from trixel.v1.cells_pb2 import CellRows, CellSelectionProto, CellsRequest, CellValues, RowsRequest
@@ -64,10 +65,18 @@ class Export:
     def begin(self) -> None:
         self._call("ReadCells", self._cells_request(window_of(), None, 0), CellValues)
 
-    def values(self, window: ExportWindow, selection: CellSelectionProto, planned: int) -> Values:
+    def values(self, window: ExportWindow, selection: CellSelectionProto, planned: int) -> NDArray[np.floating]:
         """`planned` is the number of values in all the requests of this read."""
-        replies = self._call("ReadCells", self._cells_request(window, selection, planned), CellValues)
-        return np.concatenate([np.frombuffer(each.values, "<f4" if each.are_narrow else "<f8") for each in replies])
+        places = len(selection.points) + len(selection.rows) * len(selection.columns)
+        size = len(selection.layers) * (1 if selection.point_steps else len(selection.steps)) * places
+        request = self._cells_request(window, selection, planned)
+
+        def ask(node: Node, millis: int) -> NDArray[np.floating]:
+            slab = _Slab(size)
+            node.stream("ReadCells", request(millis), CellValues, slab.add)
+            return slab.whole()
+
+        return self._attempt(ask)
 
     def rows(self, window: ExportWindow, layers: Sequence[int], granules: Sequence[str]) -> list[CellRows]:
         def request(millis: int) -> RowsRequest:
@@ -102,14 +111,39 @@ class Export:
         )
 
     def _call(self, method: str, request: Callable[[int], Message], reply: type[Reply]) -> list[Reply]:
-        def ask(node: Node) -> list[Reply]:
+        def ask(node: Node, millis: int) -> list[Reply]:
             replies: list[Reply] = []
-            node.stream(method, request(timeout.millis_for_try(node)), reply, replies.append)
+            node.stream(method, request(millis), reply, replies.append)
             return replies
 
+        return self._attempt(ask)
+
+    def _attempt(self, ask: Callable[[Node, int], T]) -> T:
         with _requests_of_process:
             timeout = IdleTimeout(self.federation.timeout_seconds)
-            return self.federation.attempt(ask, timeout, sites_own={"DATA_UNAVAILABLE"})
+            return self.federation.attempt(
+                lambda node: ask(node, timeout.millis_for_try(node)), timeout, sites_own={"DATA_UNAVAILABLE"}
+            )
+
+
+class _Slab:
+    """Each reply is copied and let go at once. Kept to the end, their memory went back to the system each time."""
+
+    def __init__(self, size: int) -> None:
+        self._size, self._filled = size, 0
+        self._values: NDArray[np.floating] = np.empty(0)
+
+    def add(self, reply: CellValues) -> None:
+        part = np.frombuffer(reply.values, "<f4" if reply.are_narrow else "<f8")
+        if not self._filled:
+            self._values = np.empty(self._size, part.dtype)
+        self._values[self._filled : self._filled + len(part)] = part
+        self._filled += len(part)
+
+    def whole(self) -> NDArray[np.floating]:
+        if self._filled != self._size:
+            raise Error("INTERNAL", f"A node sent {self._filled:,} values for a selection of {self._size:,}.")
+        return self._values
 
 
 @lru_cache(1024)

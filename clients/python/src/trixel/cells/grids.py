@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from trixel.cells.export import Export, concurrently, window_of
 from trixel.cells.positions import Positions
@@ -112,7 +113,7 @@ class GridReader:
         concurrently(fetch, itertools.product(*(axis.cut(sides[kind]) for kind, axis in axes.items())))
         return block
 
-    def _request(self, wanted: dict[str, Indices], planned: int) -> Values:
+    def _request(self, wanted: dict[str, Indices], planned: int) -> NDArray[np.floating]:
         parts = wanted | {"layers": self.first_layer + wanted["layers"]}
         if "track" in wanted:
             step, point = np.divmod(parts.pop("track"), math.prod(self.positions.stored_shape))
