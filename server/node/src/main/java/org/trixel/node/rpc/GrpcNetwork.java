@@ -9,13 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +34,13 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.StallLimit;
 import org.trixel.protocol.v1.AskAllRequest;
+import org.trixel.protocol.v1.AvoidRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.ForwardRequest;
 import org.trixel.protocol.v1.ForwardedReply;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
 
 /**
  * The {@link PeerNetwork} over gRPC. It connects to any node of this site, but at other sites only to this node's {@link
@@ -49,7 +54,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     /** Among more machines, tunnels and tables of neighbours are often set up only on demand. */
     private static final int MAX_NODES_WITH_QUICK_PATHS = 256;
 
-    private static final int MAX_NODES_WITH_CHEAP_HANDSHAKES = 20;
     private static final int MAX_LONG_SHOTS = 4;
     private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
@@ -65,6 +69,8 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final RepairRateLimiter repairRateLimiter;
     private final JobTrafficLedger jobTraffic = new JobTrafficLedger(this);
     private final FailureDetector failures = new FailureDetector(this::ping, this::siteFor, this::isOfInterest);
+    private final SiteHealth siteHealth = new SiteHealth(() -> site().size());
+    private final HealthNews news = new HealthNews(this, siteHealth, new OwnPings(), this::site);
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Map<Member, Dialer.CloseableChannel> briefChannels = new ConcurrentHashMap<>();
     private final Map<Member, IdleTimeout> lateNeighbours = new ConcurrentHashMap<>();
@@ -72,6 +78,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
     private volatile Predicate<Member> isVoter = _ -> false;
+    private volatile IntSupplier format = () -> 0;
     private volatile Gateways knownGateways;
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
     private volatile Predicate<String> isRevoked = _ -> false;
@@ -101,11 +108,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
                 / Math.max(1, members.get().membersAt(self.site()).size()));
         knownGateways = new Gateways(initialMembers, self);
         new CallForwarder(this, routes, this::presentMember).route();
+        news.route(routes);
     }
 
     /** The catalog needs a network to start, so the network learns of it afterwards. */
     public void follow(CatalogView catalog) {
         members = catalog::federation;
+        format = catalog::format;
         isVoter = node -> catalog.voters().contains(node);
     }
 
@@ -126,6 +135,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public LocalHealth health() {
         return dialer.health();
+    }
+
+    @Override
+    public int format() {
+        return format.getAsInt();
     }
 
     @Override
@@ -222,9 +236,9 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         }
     }
 
-    /** Whether the node has to be called directly, since all of its large site seems dead. */
+    /** Whether the node has to be called directly, since all of its site seems dead. */
     private boolean isLongShot(Member node) {
-        return !isAtThisSite(node) && isLarge(node.site()) && isSuspect(node) && !isUsualGateway(node);
+        return !isAtThisSite(node) && isSuspect(node) && !isUsualGateway(node);
     }
 
     /**
@@ -240,10 +254,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         } finally {
             longShots.release();
         }
-    }
-
-    private boolean isLarge(String site) {
-        return members.get().membersAt(site).size() > MAX_NODES_WITH_CHEAP_HANDSHAKES;
     }
 
     private record Outgoing<Q, R>(
@@ -415,6 +425,54 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
+    public void doubt(Member member) {
+        if (!member.equals(self)) {
+            failures.check(member);
+            shareDoubt(member);
+        }
+    }
+
+    /** A node of an earlier release would refuse the news, and be suspect for that. */
+    private void shareDoubt(Member member) {
+        if (isAtThisSite(member) && format() >= HealthNews.FIRST_FORMAT) {
+            news.doubt(member);
+        }
+    }
+
+    @Override
+    public Fitness fitnessOf(Member member) {
+        return isSuspect(member) || isSilent(member) ? Fitness.DOWN : siteHealth.fitnessOf(member);
+    }
+
+    @Override
+    public void announce(AvoidRequest notice) {
+        news.announce(notice);
+    }
+
+    private List<Member> site() {
+        return members.get().membersAt(self.site());
+    }
+
+    private final class OwnPings implements HealthNews.Pings {
+        @Override
+        public boolean answersWithin(Member node, Duration time) {
+            return InterruptibleWaits.poll(pongOf(node), time) != null;
+        }
+
+        /** Stays empty if the ping fails. */
+        private BlockingQueue<Pong> pongOf(Member node) {
+            BlockingQueue<Pong> pong = new LinkedBlockingQueue<>();
+            var _ = connection(node).ping().thenAccept(pong::add);
+            return pong;
+        }
+
+        @Override
+        public void settle(Member node) {
+            failures.settle(node);
+        }
+    }
+
+    @Override
     public boolean isSilent(Member member) {
         NodeConnection connection = connections.get(member);
         return connection != null && connection.isSilent();
@@ -468,7 +526,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         if (members.get().members().size() > MAX_NODES_WITH_QUICK_PATHS) {
             connection.allowForSlowPaths();
         }
-        if (isAtThisSite(member) && isLarge(self.site())) {
+        if (isAtThisSite(member)) {
             connection.pingOverTheCallsSocket();
         }
         return connection;
@@ -483,6 +541,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         if (!isAtThisSite(member)) {
             failures.checkSampleOf(self.site());
         } else {
+            shareDoubt(member);
             lateNeighbours.put(member, new IdleTimeout(LATE_TOGETHER));
             lateNeighbours.values().removeIf(IdleTimeout::isOver);
             if (lateNeighbours.size() >= MANY_NEIGHBOURS && isLatenessGeneral()) {

@@ -14,6 +14,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
@@ -53,15 +54,10 @@ public final class MergeService {
         aheadChunks = new AheadChunks(node, plans, results, maxAheadStandstill);
     }
 
-    /** For so long, scans go to the holder's twins where they can. */
-    void avoid(Member holder, Duration time) {
-        node.smallJobRequests().avoid(holder, time);
-        node.largeJobRequests().avoid(holder, time);
-    }
-
     public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {
         JobTrafficCounter traffic =
                 new JobTrafficCounter(node.network(), request.getJob().getId());
+        traffic.received(request);
         Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         // Nobody waits for a chunk that is only kept.
         try (ProgressSigns signs = ProgressSigns.toPeer(node.cpu()::steps, request.getKeepOnly() ? _ -> {} : out)) {
@@ -115,7 +111,7 @@ public final class MergeService {
             ChunkResultCache.Chunk chunk, MergeOrder order, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
         return chunk.replay(frame -> {
             traffic.hear(frame);
-            out.accept((order.packs() ? frame : ResultWire.unpacked(frame)).toBuilder());
+            out.accept((order.packs() ? frame : ResultWire.readableWith(ResultCompression.NONE, frame)).toBuilder());
         });
     }
 }
