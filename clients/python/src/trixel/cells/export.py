@@ -86,10 +86,15 @@ class Export:
         return self._call("ReadRows", request, CellRows)
 
     def units(self, window: ExportWindow) -> Iterator[ExportList.Unit]:
+        def request(millis: int) -> ExportListRequest:
+            asked = self._request(rest, millis)
+            asked.counts_once = window.times.start == ALWAYS[0]
+            return asked
+
         rest = ExportWindow()
         rest.CopyFrom(window)
         while True:
-            (page,) = self._call("ListExport", lambda millis: self._request(rest, millis), ExportList)
+            (page,) = self._call("ListExport", request, ExportList)
             yield from page.units
             if not page.HasField("next"):
                 return

@@ -11,6 +11,7 @@ from contextlib import ExitStack
 from typing import IO, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from trixel.errors import Refused
 from trixel.result.blocks import runs_of, values_of
@@ -112,9 +113,9 @@ class _SparseGroups:
 
     def add(self, block: BlockProto) -> None:
         groups = np.empty(len(block.trixels), self._record)
-        groups["id"], groups["values"] = block.trixels, np.transpose(values_of([block]))
+        groups["id"], groups["values"] = np.array(block.trixels), np.transpose(values_of([block]))
         periods = np.array(block.periods)
-        order = np.argsort(periods)
+        order = np.argsort(periods, kind="stable")
         numbers, starts = np.unique(periods[order], return_index=True)
         with self._lock:
             for period, run in zip(numbers.tolist(), np.split(groups[order], starts[1:]), strict=True):
@@ -122,13 +123,13 @@ class _SparseGroups:
                 self._file.write(run.tobytes())
             self._ids.append(groups["id"].copy())
             if sum(map(len, self._ids)) > 2 * len(self._ids[0]):
-                self._ids = [np.unique(np.concatenate(self._ids))]
+                self._ids = [_distinct(self._ids)]
 
     def write_to(self, table: Table) -> None:
         # A file cannot have an empty dimension, so a result without groups lists an empty one.
         axis = self._layout.axes[-1]
         may_be_empty = axis.cells and isinstance(table, MemoryTable)
-        ids = np.unique(np.concatenate(self._ids) if self._runs or may_be_empty else [8 << 2 * axis.trixel_level])
+        ids = _distinct(self._ids) if self._runs or may_be_empty else np.array([8 << 2 * axis.trixel_level])
         table.begin(header := Header.of(self._layout).with_last(np.arange(len(ids)) if axis.cells else ids))
         when_empty = np.array([[entry.when_empty] for entry in self._layout.entries])
         for period in range(math.prod(header.shape[:-1])):
@@ -138,3 +139,9 @@ class _SparseGroups:
                 run = np.frombuffer(self._file.read(length), self._record)
                 values[:, np.searchsorted(ids, run["id"])] = run["values"].T
             table.write(period * len(ids), list(values))
+
+
+def _distinct(runs: Sequence[NDArray[np.int64]]) -> NDArray[np.int64]:
+    """Each run is in order already. `numpy.unique` would hash them first, which takes many times as long."""
+    ids = np.sort(np.concatenate(runs), kind="stable")
+    return ids.compress(np.diff(ids, prepend=-1) != 0)

@@ -20,6 +20,7 @@ import org.trixel.job.expression.TimeField;
 import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.SwathCells;
 import org.trixel.job.join.Join;
 import org.trixel.mesh.Htm;
 import org.trixel.model.cells.IngestUnit;
@@ -100,7 +101,7 @@ final class NaiveEngine {
 
     private void forEachGroup(int latitude, int longitude, LongConsumer group) {
         switch (job.spaceGroups()) {
-            case SpaceGroups.CurvilinearCells _, Regridding _ ->
+            case SpaceGroups.CurvilinearCells _, SwathCells _, Regridding _ ->
                 throw new AssertionError("Only the reference has these");
             case SpaceGroups.Whole _ -> group.accept(0);
             case GroupLattice lattice -> group.accept(lattice.groupOf(latitude, longitude));

@@ -7,6 +7,7 @@ import org.trixel.job.Job;
 import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.SwathCells;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -60,7 +61,7 @@ public final class GridGroups {
             case SpaceGroups.Regions regions -> byRegion(regions, latitudes, longitudes, runs, inChunk);
             case SpaceGroups.Trixels(int level) ->
                 byTrixel(new HtmLocator(level), latitudes, longitudes, runs, inChunk);
-            case SpaceGroups.CurvilinearCells _, Regridding _ ->
+            case SpaceGroups.CurvilinearCells _, SwathCells _, Regridding _ ->
                 throw new IllegalArgumentException("These groups do not follow from centres alone");
         }
         return new BandGroups(runs, inChunk);

@@ -149,8 +149,9 @@ final class ExportAdmission {
         long cellsLeft =
                 maxBytesOfReader / Double.BYTES / plan.dataset().schema().layerCount();
         for (ExportPlan page : plan.pages()) {
-            cellsLeft -=
-                    page.units().stream().mapToLong(ExportList.Unit::getCells).sum();
+            cellsLeft -= page.units(/* countsOnce= */ false).stream()
+                    .mapToLong(ExportList.Unit::getCells)
+                    .sum();
             if (cellsLeft < 0) {
                 return true;
             }

@@ -58,7 +58,8 @@ record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindo
         return rest.length() == 0 || dataset.schema().isTimeless() ? rest : catalog.firstPage(dataset.id(), rest);
     }
 
-    Collection<ExportList.Unit> units() {
+    /** @param countsOnce whether a batch's cells of a granule count only in the window in which they begin */
+    Collection<ExportList.Unit> units(boolean countsOnce) {
         Map<Long, ExportList.Unit> byKey = new TreeMap<>();
         OptionalLong cellsOfStep = cellsOfStep();
         for (StoredBatch batch : batches()) {
@@ -66,10 +67,12 @@ record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindo
             double share = cellsOfStep.isPresent() ? 1 : shareInRegion(batch);
             for (StoredBatch.Unit unit : batch.unitsAt(snapshot)) {
                 if (share > 0 && timesOf(unit).length() > 0) {
+                    boolean isCounted =
+                            !countsOnce || window.times().contains(unit.times().start());
                     ExportList.Unit part = ExportList.Unit.newBuilder()
                             .setGranule(unit.granule())
                             .setTimes(ModelWire.encode(timesOf(unit)))
-                            .setCells(cellsOfStep.orElse((long) Math.ceil(share * unit.cells())))
+                            .setCells(cellsOfStep.orElse(isCounted ? (long) Math.ceil(share * unit.cells()) : 0))
                             .build();
                     byKey.merge(
                             dataset.schema().isTimeless() ? 0 : unit.key(),

@@ -82,7 +82,7 @@ public final class ExportService {
             if (list.getUnitsCount() >= PAGE_UNITS) {
                 return list.setNext(page.window().times().start()).build();
             }
-            list.addAllUnits(page.units());
+            list.addAllUnits(page.units(request.getCountsOnce()));
         }
         return list.build();
     }
