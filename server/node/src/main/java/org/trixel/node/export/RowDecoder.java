@@ -74,7 +74,7 @@ final class RowDecoder {
                         isSwath
                                 ? column(cells, Long.BYTES, (out, cell) -> out.putLong(patch.time(0, cell)))
                                 : ByteString.EMPTY)
-                .setValues(UnsafeByteOperations.unsafeWrap(values.array()))
+                .setValues(UnsafeByteOperations.unsafeWrap(values.flip()))
                 .build();
     }
 
@@ -83,7 +83,7 @@ final class RowDecoder {
         for (int cell : cells) {
             writer.accept(out, cell);
         }
-        return UnsafeByteOperations.unsafeWrap(out.array());
+        return UnsafeByteOperations.unsafeWrap(out.flip());
     }
 
     private static ByteBuffer allocate(int bytes) {
