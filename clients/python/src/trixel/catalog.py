@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 from trixel import period_notes, times
 from trixel.labels import Meaning
 from trixel.query.area import FIRST_LONGITUDE, MICRO, Arc, Area, Axes, Box
-from trixel.query.expression import Level, variable
-from trixel.query.frames import MAP, TWIN_SUFFIX, Cells, Reduction, SavedPeriods, Shape, Stored
+from trixel.query.expression import Level
+from trixel.query.frames import MAP, TWIN_SUFFIX, Cells, Reduction, SavedPeriods, Shape, Stored, variable
 from trixel.query.model import Query
 from trixel.result.assembly import Assembly, MemoryTable
 from trixel.result.header import attributes_of

@@ -18,7 +18,7 @@ from trixel.query import compiler
 from trixel.query.as_in_xarray import Finish, finish_of
 from trixel.query.model import Query
 from trixel.query.regions import Regions
-from trixel.query.written import WrittenJob, features_of, groups_of
+from trixel.query.written import ParsedJob, features_of, groups_of
 from trixel.result.assembly import Assembly, MemoryTable, is_sparse
 from trixel.result.files import result_file
 from trixel.result.labels import labelled
@@ -194,7 +194,7 @@ class Submission:
         self._finish = None if saved else finish_of(query, coverage)
         self._request = coverage.catalog.submission(generations)
         if (
-            isinstance(job := query.frame, WrittenJob)
+            isinstance(job := query.frame, ParsedJob)
             and query.entries == compiler.entries_of(job)
             and len(job.files) < 2
             and catalog.may_reuse
@@ -209,7 +209,7 @@ class Submission:
     def _regions(self) -> Regions | None:
         if isinstance(own := self.job.get("group"), dict) and "regions" in own:
             return features_of([own])
-        is_written = isinstance(self._query.frame, WrittenJob)
+        is_written = isinstance(self._query.frame, ParsedJob)
         has_some = not is_written or any("regions" in group for group in groups_of(self.job))
         return level.regions if has_some and (level := self._query.levels().get("region")) else None
 

@@ -78,7 +78,7 @@ class SavedCoverage(PinnedCoverage):
 
     def _as_first_saved(self, job: dict[str, Any]) -> dict[str, Any]:
         """Changes the job to write a variable's twin too, and to keep the gaps that `to_job` need not have."""
-        first, is_written = self._parts[0]["compute"], isinstance(self._query.frame, written.WrittenJob)
+        first, is_written = self._parts[0]["compute"], isinstance(self._query.frame, written.ParsedJob)
         for name, formula in list(job["compute"].items()):
             own = {key: first[key] for key in (name, name + TWIN_SUFFIX) if key in first}
             read = own.get(name + TWIN_SUFFIX, own.get(name))

@@ -12,14 +12,14 @@ from typing import Any, Literal, Self
 
 import pandas as pd
 
-from trixel import command, exports, ingest, jobs, rights, saves, times, versions
-from trixel.api.arrays import Dataset
+from trixel import command, exports, ingest, jobs, rights, times, versions
+from trixel.api.arrays import Dataset, stored
 from trixel.catalog import EDGES, Catalog
 from trixel.errors import NotFound, Refused, bad_argument
 from trixel.jobs import Job
 from trixel.query import compiler
 from trixel.query.model import Query
-from trixel.query.written import WrittenJob
+from trixel.query.written import ParsedJob
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.times import Duration
 from trixel.v1.retention_pb2 import RetainRequest, RetentionStatus
@@ -70,8 +70,8 @@ class Store:
 
     def query(self, job: Mapping[str, Any] | str | os.PathLike[str]) -> Dataset:
         """The lazy result of any job, given as a dict or as the path of its YAML or JSON."""
-        written = WrittenJob.read(job, self._catalog)
-        return Dataset(self, Query(written, compiler.entries_of(written)))
+        written = ParsedJob.read(job, self._catalog)
+        return Dataset(self._catalog, Query(written, compiler.entries_of(written)))
 
     def ingest(
         self, name: str, data: ingest.Data, *, create: bool = False, granule: str | None = None, **options: Any
@@ -125,7 +125,7 @@ class Store:
         if not isinstance(name, str) or not name:
             raise NotFound("BAD_ARGUMENT", f"{name!r} is not the name of a dataset.")
         try:
-            return Dataset(self, saves.labelled(self._catalog, name, self._catalog.describe(name).query()))
+            return stored(self._catalog, name)
         except Refused as error:
             raise (NotFound(error.code, error.message) if error.code == "UNKNOWN_DATASET" else error) from None
 

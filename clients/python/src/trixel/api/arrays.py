@@ -8,18 +8,18 @@ from abc import abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Never, TypeAlias, cast, overload
+from typing import Any, Never, TypeAlias, cast, overload
 
 import numpy as np
 import xarray as xr
 
-from trixel import times
+from trixel import saves, times
 from trixel.api import views
 from trixel.api.groups import Entry, GroupBy, Key, aggregated, regridded
 from trixel.api.matches import Matches
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Formula, Reductions
-from trixel.catalog import PinnedCoverage
+from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import Error, NotFound, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.query import grouping, joining, logic, longitudes, selection
@@ -28,9 +28,6 @@ from trixel.query.frames import MAP, Cells, Stored, public_name
 from trixel.query.grouping import Dimensions
 from trixel.query.model import Query, aligned
 
-if TYPE_CHECKING:
-    from trixel.store import Store
-
 _TIME = Text("time")
 _UNNAMED = "value"
 
@@ -38,8 +35,8 @@ _UNNAMED = "value"
 class Lazy(Operators[R], Reductions[R], Matches[R]):
     """What arrays and datasets share. Only `compute`, `open`, `download`, `save` and `submit` run a job."""
 
-    def __init__(self, store: Store, query: Query) -> None:
-        self._store = store
+    def __init__(self, catalog: Catalog, query: Query) -> None:
+        self._catalog = catalog
         self._query = query
 
     @property
@@ -49,7 +46,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     @property
     def coords(self) -> xr.Coordinates:
         """Those that the catalog knows: steps, a rectilinear grid's axes, and further dimensions."""
-        return views.coordinates(self._store._catalog, self._query)
+        return views.coordinates(self._catalog, self._query)
 
     @property
     @abstractmethod
@@ -106,7 +103,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     def agg(self, dim: Dimensions = None, **entries: Entry) -> Dataset:
         """Several reductions from one scan. An entry is a reduction's name, or a function of these values."""
-        return aggregated(self, None, dim, entries)
+        return cast(Dataset, aggregated(self, None, dim, entries))
 
     def regrid(self, target: object, method: str) -> R:
         """Interpolates each step to a dataset's grid, or to GeoJSON Points: "nearest", "bilinear" or "conservative"."""
@@ -134,11 +131,11 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     def save(self, name: str) -> Dataset:
         """Makes the result a stored dataset, without its passing through this machine."""
-        if self._store._catalog.snapshot is not None:
+        if self._catalog.snapshot is not None:
             raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
-        Submission(self._store._catalog, self._query, str(name)).save(str(name))
+        Submission(self._catalog, self._query, str(name)).save(str(name))
         try:
-            return self._store[name]
+            return stored(self._catalog, name)
         except Error as error:
             # A refusal would say that nothing was changed.
             raise Unavailable("CATALOG_UNAVAILABLE", f"'{name}' was saved, but could not be opened. {error}") from None
@@ -160,16 +157,16 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         return views.as_html(self._summary())
 
     def _summary(self) -> views.Summary:
-        return views.summary(type(self).__name__, self._store._catalog, self._query)
+        return views.summary(type(self).__name__, self._catalog, self._query)
 
     def _submission(self) -> Submission:
-        return Submission(self._store._catalog, self._query)
+        return Submission(self._catalog, self._query)
 
     def _coverage(self) -> PinnedCoverage:
-        return PinnedCoverage(self._store._catalog)
+        return PinnedCoverage(self._catalog)
 
     def _with(self, query: Query) -> R:
-        return cast(R, type(self)(self._store, query))
+        return cast(R, type(self)(self._catalog, query))
 
     def _coordinate(self, name: str, formula: Callable[[Cells], Expression]) -> Array:
         cells, query = self._query.on_cells()
@@ -177,10 +174,10 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         if not (partner and partner.join):
             return self._field(name, formula(cells))
         source = partner.join.source
-        if isinstance(source, Stored) and name in self._store._catalog.describe_again(source).query().entries:
+        if isinstance(source, Stored) and name in self._catalog.describe_again(source).query().entries:
             raise bad_job(f"'{source.name}' has a variable '{name}', which hides a partner's own. Match that instead.")
         own = joining.of_partner(partner, formula(Cells(source)))
-        return Array(self._store, replace(query, entries={_UNNAMED: own}))
+        return Array(self._catalog, replace(query, entries={_UNNAMED: own}))
 
     def _is_time(self) -> bool:
         first, *others = self._query.entries.values()
@@ -188,7 +185,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     def _field(self, dimension: str, field: Expression) -> Array:
         selection.check_dimensions([dimension], [*self._query.dimensions(), *self._query.dropped()])
-        return Array(self._store, replace(self._query.on_cells()[1], entries={_UNNAMED: field}))
+        return Array(self._catalog, replace(self._query.on_cells()[1], entries={_UNNAMED: field}))
 
     def _operands(self, *operands: object) -> list[Query]:
         """All on one frame. A number is the same at every cell."""
@@ -196,7 +193,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         for operand in operands:
             if not isinstance(operand, Lazy):
                 queries.append(None)
-            elif operand._store._catalog.is_same_view(self._store._catalog):
+            elif operand._catalog.is_same_view(self._catalog):
                 queries.append(operand._query)
             else:
                 raise bad_job("A job reads one snapshot of one federation. Take all operands from the same store.")
@@ -268,7 +265,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
             raise bad_job("Each entry must be one variable, such as lambda d: d.rate.mean().")
         queries = self._operands(*arrays.values())
         entries = {name: next(iter(query.entries.values())) for name, query in zip(arrays, queries, strict=True)}
-        return Dataset(self._store, replace(queries[0], entries=entries))
+        return Dataset(self._catalog, replace(queries[0], entries=entries))
 
 
 def _equals_any(value: Expression, *choices: Expression) -> Expression:
@@ -289,7 +286,7 @@ class Array(Lazy["Array"]):
     @property
     def attrs(self) -> dict[str, Any]:
         """The units, long name and flag meanings of a stored variable. Calculated values have none."""
-        return views.variable_attributes(self._store._catalog, self._query)[self.name]
+        return views.variable_attributes(self._catalog, self._query)[self.name]
 
     @property
     def dt(self) -> TimeFields:
@@ -334,7 +331,7 @@ class Dataset(Lazy["Dataset"]):
     @property
     def attrs(self) -> dict[str, Any]:
         """What a stored dataset is, and what it covers: its box, resolution, time step and gaps."""
-        return views.dataset_attributes(self._store._catalog, self._query)
+        return views.dataset_attributes(self._catalog, self._query)
 
     @property
     def data_vars(self) -> dict[str, Array]:
@@ -362,7 +359,7 @@ class Dataset(Lazy["Dataset"]):
             return self._dataset({name: self[name] for name in key})
         if not isinstance(key, str) or key not in self:
             raise NotFound("BAD_JOB", f"There is no variable {key!r}. There are: {', '.join(self)}.")
-        return Array(self._store, replace(self._query, entries={key: self._query.entries[key]}))
+        return Array(self._catalog, replace(self._query, entries={key: self._query.entries[key]}))
 
     def __getattr__(self, name: str) -> Array:
         if name.startswith("_"):
@@ -382,3 +379,7 @@ class Dataset(Lazy["Dataset"]):
 
     def _ipython_key_completions_(self) -> list[str]:
         return list(self)
+
+
+def stored(catalog: Catalog, name: str) -> Dataset:
+    return Dataset(catalog, saves.labelled(catalog, name, catalog.describe(name).query()))

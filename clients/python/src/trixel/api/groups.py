@@ -7,13 +7,14 @@ import numbers
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 
 from trixel.api import views
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Formula, Reductions, aggregate
+from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import bad_job
 from trixel.query import joining, logic, selection
 from trixel.query.area import MICRO, TURN
@@ -23,23 +24,41 @@ from trixel.query.grouping import Dimensions, Keys, period_named, pooling_of
 from trixel.query.model import Query
 from trixel.query.regions import regions
 
-if TYPE_CHECKING:
-    from trixel.api.arrays import Array, Dataset, Lazy
-
 _CYCLES = {f"time.{cycle.name}": cycle for cycle in CYCLES.values()}
 _NAMED_REDUCTIONS = ("count", "sum", "min", "max", "mean", "median", "var", "std")
+
+
+class Groupable(Protocol[R]):
+    """What groups need of an array or a dataset."""
+
+    _catalog: Catalog
+    _query: Query
+
+    def __init__(self, catalog: Catalog, query: Query) -> None: ...
+
+    def _with(self, query: Query) -> R: ...
+
+    def _coverage(self) -> PinnedCoverage: ...
+
+    def _operands(self, *operands: object) -> list[Query]: ...
+
+    def _apply(self, function: str, *operands: object) -> R: ...
+
+    def _reduce(self, formula: Formula, dim: Dimensions, *others: object, keys: Keys | None = None) -> R: ...
+
+    def _dataset(self, arrays: Mapping[str, object]) -> Any: ...
 
 
 @dataclass(frozen=True, eq=False)
 class By:
     name: str
-    array: Array
+    array: Groupable[Any]
     kind: str
     members: tuple[float, ...] | range
 
 
 Key: TypeAlias = Space | By | str
-Entry: TypeAlias = "str | Callable[[Any], Lazy[Any]]"
+Entry: TypeAlias = "str | Callable[[Any], Groupable[Any]]"
 
 
 def degrees(d: float) -> Degrees:
@@ -56,13 +75,15 @@ def trixels(level: int) -> Trixels:
     return Trixels(int(level))
 
 
-def grid(dataset: Lazy[Any]) -> Grid:
+def grid(dataset: Groupable[Any]) -> Grid:
     """Groups by the cells of a rectilinear dataset or reduction."""
     cells, _ = _query_of(dataset, "tx.grid").on_cells()
     return Grid(cells.source, cells.area)
 
 
-def by(name: str, array: Array, *, values: Iterable[float] | None = None, bins: Iterable[float] | None = None) -> By:
+def by(
+    name: str, array: Groupable[Any], *, values: Iterable[float] | None = None, bins: Iterable[float] | None = None
+) -> By:
     """Groups by each of some `values` of an array, or between rising edges: `bins` include their lower edge only."""
     kind, given = ("bins", bins) if values is None else ("values", values)
     if not isinstance(given, Iterable) or (values is not None and bins is not None):
@@ -90,8 +111,8 @@ def _query_of(value: object, user: str) -> Query:
 class GroupBy(Reductions[R], Operators[R]):
     """Grouped values, to be reduced. Arithmetic on a cycle's groups meets each cell with its own month, day or hour."""
 
-    def __init__(self, values: Lazy[R], keys: Iterable[Key | Sequence[Key]], time: str | None) -> None:
-        self._values = type(values)(values._store, values._query.on_cells()[1])
+    def __init__(self, values: Groupable[R], keys: Iterable[Key | Sequence[Key]], time: str | None) -> None:
+        self._values = type(values)(values._catalog, values._query.on_cells()[1])
         self._keys = Keys(None if time is None else period_named(time))
         for key in keys:
             for each in key if isinstance(key, list | tuple) else [key]:
@@ -99,7 +120,7 @@ class GroupBy(Reductions[R], Operators[R]):
         if self._keys == Keys():
             raise bad_job("groupby needs a key, such as tx.degrees(1) or 'time.month', or a time, such as time='1D'.")
 
-    def agg(self, dim: Dimensions = None, **entries: Entry) -> Dataset:
+    def agg(self, dim: Dimensions = None, **entries: Entry) -> Any:
         """Several reductions from one scan. An entry is a reduction's name, or a function of the grouped values."""
         return aggregated(self._values, self._keys, dim, entries)
 
@@ -134,7 +155,7 @@ class GroupBy(Reductions[R], Operators[R]):
             values = values if each is self else _where_both_lie(values, each)
         return values._apply(function, *(values if each is self else self._met(each, values) for each in operands))
 
-    def _met(self, normal: Any, values: Lazy[R]) -> Any:
+    def _met(self, normal: Any, values: Groupable[R]) -> Any:
         query = _query_of(normal, "Arithmetic on groups")
         cycles = self._keys.cycles
         if self._keys != Keys(cycles=cycles) or any(cycle.name not in query.levels() for cycle in cycles):
@@ -148,7 +169,7 @@ class GroupBy(Reductions[R], Operators[R]):
         return normal._with(query)
 
 
-def _where_both_lie(values: Lazy[R], normal: Any) -> Lazy[R]:
+def _where_both_lie(values: Groupable[R], normal: Any) -> Groupable[R]:
     """Grids meet by equal labels, as in xarray. Other cells meet the box or the grid's cell that holds them."""
     query = _query_of(normal, "Arithmetic on groups")
     source = query.on_cells()[0].source
@@ -157,7 +178,7 @@ def _where_both_lie(values: Lazy[R], normal: Any) -> Lazy[R]:
             return values
     if not (values._query.shape.axes and query.shape.axes):
         return values
-    catalog = values._store._catalog
+    catalog = values._catalog
     own, theirs = views.axes_of(catalog, values._query), views.axes_of(catalog, query)
     for name in theirs:
         shared = np.flatnonzero(np.isin(own.get(name, []), theirs[name] + np.array([[-TURN], [0], [TURN]])))
@@ -168,11 +189,11 @@ def _where_both_lie(values: Lazy[R], normal: Any) -> Lazy[R]:
             )
         if len(shared) < len(own[name]):
             ends = {name: slice(*own[name][shared[[0, -1]]] / MICRO)}
-            values = type(values)(values._store, selection.select(values._query, ends, values._coverage()))
+            values = type(values)(values._catalog, selection.select(values._query, ends, values._coverage()))
     return values
 
 
-def aggregated(values: Lazy[Any], keys: Keys | None, dim: Dimensions, entries: Mapping[str, Entry]) -> Dataset:
+def aggregated(values: Groupable[Any], keys: Keys | None, dim: Dimensions, entries: Mapping[str, Entry]) -> Any:
     cells, query = values._query.on_cells()
     pooling = pooling_of(cells, [query], keys, dim)
     argument = values._with(replace(query, pooling=pooling))
@@ -188,6 +209,6 @@ def aggregated(values: Lazy[Any], keys: Keys | None, dim: Dimensions, entries: M
     return values._dataset(results)
 
 
-def regridded(values: Lazy[R], target: Any, method: str) -> R:
+def regridded(values: Groupable[R], target: Any, method: str) -> R:
     space = grid(target) if isinstance(target, Reductions) else regions(target)  # type: ignore[arg-type]
     return values._reduce(lambda x: aggregate("mean")(x, Text("weight")), None, keys=Keys(space=space, regrid=method))

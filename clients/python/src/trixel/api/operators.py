@@ -7,7 +7,7 @@ import numpy as np
 
 from trixel.errors import bad_job
 
-R = TypeVar("R")
+R = TypeVar("R", covariant=True)
 
 _UFUNCS = {
     **{name: name for name in ("sqrt", "floor", "exp", "log", "sin", "cos", "radians", "negative")},

@@ -12,9 +12,9 @@ from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.query import as_in_xarray, limits
 from trixel.query.area import MICRO
-from trixel.query.expression import Expression, Variable, all_levels
+from trixel.query.expression import Expression, all_levels
 from trixel.query.formulas import Formulas, plain
-from trixel.query.frames import Cells, Degrees, Reduction, Shape, Source, Stored, Trixels
+from trixel.query.frames import Cells, Degrees, Reduction, Shape, Source, Stored, Trixels, Variable
 from trixel.query.model import Query
 from trixel.query.selection import labels_of
 

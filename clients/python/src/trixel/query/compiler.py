@@ -10,18 +10,7 @@ from trixel import times
 from trixel.errors import bad_job
 from trixel.query import cycles, empty_periods, limits, regions
 from trixel.query.area import MICRO
-from trixel.query.expression import (
-    NULL,
-    Aggregate,
-    Expression,
-    Level,
-    Number,
-    Text,
-    Variable,
-    all_levels,
-    call,
-    rewrite,
-)
+from trixel.query.expression import NULL, Aggregate, Expression, Level, Number, Text, all_levels, call, rewrite
 from trixel.query.formulas import Formulas, counted_once, members, plain, shared_masks, unmasked, unused
 from trixel.query.frames import (
     TWIN_SUFFIX,
@@ -35,12 +24,13 @@ from trixel.query.frames import (
     Stage,
     Stored,
     Trixels,
+    Variable,
+    WrittenJob,
 )
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 from trixel.query.parts import Parts
 from trixel.query.regions import Regions
-from trixel.query.written import WrittenJob
 
 
 class Compiled(NamedTuple):
@@ -122,8 +112,8 @@ class _Compiler:
         if source not in self._names:
             if isinstance(source.reduction, WrittenJob):
                 self._take_stages(source.reduction.document())
-                for dataset in list(source.reduction.described.values()):
-                    self._source_name(dataset.source)
+                for dataset in source.reduction.datasets():
+                    self._source_name(dataset)
             name = self._names[source] = unused("_stage", self._with)
             self._with[name], self._variables[source], self._outdated[source] = None, {}, None
         return self._names[source]

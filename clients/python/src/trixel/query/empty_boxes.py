@@ -3,8 +3,8 @@
 from collections.abc import Collection, Iterator
 
 from trixel.query.empty_periods import noticing
-from trixel.query.expression import OR_ZERO, Aggregate, Call, Expression, Variable, walk
-from trixel.query.frames import Grid, Reduction, Stage
+from trixel.query.expression import OR_ZERO, Aggregate, Call, Expression, walk
+from trixel.query.frames import Grid, Reduction, Stage, Variable
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 

@@ -14,22 +14,21 @@ import numpy as np
 from trixel import times
 from trixel.errors import bad_job
 from trixel.query import cycles
-from trixel.query.expression import (
-    HOLDS,
-    NULL,
-    OR_ZERO,
-    Aggregate,
-    Call,
-    Expression,
-    Number,
-    Text,
+from trixel.query.expression import HOLDS, NULL, OR_ZERO, Aggregate, Call, Expression, Number, Text, call, rewrite, walk
+from trixel.query.frames import (
+    CYCLES,
+    SAME_CELL,
+    Cells,
+    Join,
+    Reduction,
+    SavedPeriods,
+    Source,
+    Stage,
+    Stored,
     Variable,
-    call,
-    rewrite,
+    WrittenJob,
     variable,
-    walk,
 )
-from trixel.query.frames import CYCLES, SAME_CELL, Cells, Join, Reduction, SavedPeriods, Source, Stage, Stored
 from trixel.query.limits import (
     Coverage,
     Times,
@@ -40,7 +39,6 @@ from trixel.query.limits import (
     steps_in,
     variables_read,
 )
-from trixel.query.written import WrittenJob
 
 _HAS_CELLS = call(">", Aggregate((Number(1),), "count"), Number(0))
 # Only `within_saved` has this one, whose stage must not read itself.

@@ -4,17 +4,13 @@ from __future__ import annotations
 
 import math
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import TYPE_CHECKING
 
 from trixel.errors import Refused, bad_job
 from trixel.labels import Meaning
-
-if TYPE_CHECKING:
-    from trixel.query.frames import Join
-    from trixel.query.regions import Regions
+from trixel.query.regions import Regions
 
 # Trees are walked by recursion, and a shared branch once for each use.
 _MAX_DEPTH = 200
@@ -86,18 +82,6 @@ class Branch(Expression):
 
 
 @dataclass(frozen=True)
-class Variable(Branch):
-    """A variable of the driver, or of a partner. Its arguments pick along its further dimensions.
-
-    `content` is its name in a dataset, or its formula in a stage.
-    """
-
-    dimensions: tuple[str, ...]
-    content: str | Expression
-    join: Join | None = None
-
-
-@dataclass(frozen=True)
 class Call(Branch):
     """An operator or a function."""
 
@@ -135,11 +119,6 @@ def call(function: str, *arguments: Expression) -> Call:
         message = f"A formula may have {_MAX_STEPS:,} steps, {_MAX_DEPTH} of them in a row. Simplify it."
         raise Refused("LIMIT_EXCEEDED", message)
     return result
-
-
-def variable(content: str | Expression, levels: Iterable[Level]) -> Variable:
-    picks = tuple(levels)
-    return Variable(picks, tuple(level.dimension for level in picks), content)
 
 
 def walk(*expressions: Expression) -> Iterator[Expression]:

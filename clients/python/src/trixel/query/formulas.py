@@ -20,13 +20,12 @@ from trixel.query.expression import (
     Level,
     Number,
     Text,
-    Variable,
     all_levels,
     call,
     rewrite,
     walk,
 )
-from trixel.query.frames import SAME_CELL, Join, Source
+from trixel.query.frames import SAME_CELL, Join, Source, Variable
 
 _COMPARISON, _SIGN, _ATOM = 4, 7, 8
 _PRECEDENCE = {"or": 1, "and": 2, "not": 3, "+": 5, "-": 5, "*": 6, "/": 6, "negative": _SIGN}

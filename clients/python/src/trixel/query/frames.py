@@ -5,16 +5,15 @@ Operands combine only if their frames are equal.
 
 from __future__ import annotations
 
+from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 from trixel.errors import Refused, bad_job
 from trixel.query.area import HALF_TURN, POLE, Area, Axes, Box
-from trixel.query.expression import Expression, Level
+from trixel.query.expression import Branch, Expression, Level
 from trixel.query.regions import Regions
-
-if TYPE_CHECKING:
-    from trixel.query.written import WrittenJob
 
 
 class Cycle(NamedTuple):
@@ -97,6 +96,32 @@ class Stored:
         return Refused("UNKNOWN_DATASET", message)
 
 
+class WrittenJob(ABC):
+    """A job that the user wrote, as a dict or a file."""
+
+    @property
+    @abstractmethod
+    def shape(self) -> Shape: ...
+
+    @abstractmethod
+    def document(self) -> dict[str, Any]:
+        """A fresh copy, with the GeoJSON in place of the names of its files."""
+
+    @abstractmethod
+    def box(self) -> Box:
+        """Holds the centres of its groups."""
+
+    @abstractmethod
+    def levels(self, kept: tuple[Level, ...]) -> tuple[Level, ...]: ...
+
+    @abstractmethod
+    def datasets(self) -> list[Stored]:
+        """Those from which its dimensions have been taken."""
+
+    def stage(self) -> Stage:
+        return Stage(self)
+
+
 @dataclass(frozen=True)
 class Stage:
     """A reduction read as a dataset. Its variables are known only once the whole job has been compiled.
@@ -121,6 +146,23 @@ Source: TypeAlias = Stored | Stage
 class Join:
     source: Source
     options: tuple[tuple[str, str | float], ...]
+
+
+@dataclass(frozen=True)
+class Variable(Branch):
+    """A variable of the driver, or of a partner. Its arguments pick along its further dimensions.
+
+    `content` is its name in a dataset, or its formula in a stage.
+    """
+
+    dimensions: tuple[str, ...]
+    content: str | Expression
+    join: Join | None = None
+
+
+def variable(content: str | Expression, levels: Iterable[Level]) -> Variable:
+    picks = tuple(levels)
+    return Variable(picks, tuple(level.dimension for level in picks), content)
 
 
 @dataclass(frozen=True)

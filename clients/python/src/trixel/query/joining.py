@@ -4,8 +4,8 @@ from collections.abc import Iterator, Mapping
 from dataclasses import replace
 
 from trixel.errors import bad_job
-from trixel.query.expression import Call, Expression, Level, Text, Variable, call, rewrite
-from trixel.query.frames import Cells, Join, Stage
+from trixel.query.expression import Call, Expression, Level, Text, call, rewrite
+from trixel.query.frames import Cells, Join, Stage, Variable
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 

@@ -11,10 +11,21 @@ from numpy.typing import NDArray
 from trixel import times
 from trixel.errors import bad_job
 from trixel.query.area import HALF_TURN, MICRO, TURN, Area, Box, wrapped
-from trixel.query.expression import Expression, Number, Text, Variable, call, walk
-from trixel.query.frames import MAP, Cells, Degrees, Grid, Reduction, SavedPeriods, Source, Stage, Stored
+from trixel.query.expression import Expression, Number, Text, call, walk
+from trixel.query.frames import (
+    MAP,
+    Cells,
+    Degrees,
+    Grid,
+    Reduction,
+    SavedPeriods,
+    Source,
+    Stage,
+    Stored,
+    Variable,
+    WrittenJob,
+)
 from trixel.query.regions import Regions
-from trixel.query.written import WrittenJob
 
 Limits: TypeAlias = tuple[int | None, int | None]
 Times: TypeAlias = NDArray[np.int64]

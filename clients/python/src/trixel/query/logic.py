@@ -6,18 +6,8 @@ A job's test of a missing value is missing, as in SQL. numpy's is false, but for
 from functools import partial, reduce
 
 from trixel.errors import bad_job
-from trixel.query.expression import (
-    HOLDS,
-    NULL,
-    OR_ZERO,
-    Aggregate,
-    Call,
-    Expression,
-    Number,
-    Text,
-    Variable,
-    call,
-)
+from trixel.query.expression import HOLDS, NULL, OR_ZERO, Aggregate, Call, Expression, Number, Text, call
+from trixel.query.frames import Variable
 
 COMPARISONS = ("==", "!=", "<", "<=", ">", ">=")
 _ZERO = Number(0)

@@ -5,9 +5,19 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple, Self
 
 from trixel.errors import bad_job
-from trixel.query.expression import NULL, Expression, Level, Text, Variable, all_levels, open_levels, variable, walk
-from trixel.query.frames import MAP, Cells, Reduction, Shape, Stage, Trixels, public_name
-from trixel.query.written import WrittenJob
+from trixel.query.expression import NULL, Expression, Level, Text, all_levels, open_levels, walk
+from trixel.query.frames import (
+    MAP,
+    Cells,
+    Reduction,
+    Shape,
+    Stage,
+    Trixels,
+    Variable,
+    WrittenJob,
+    public_name,
+    variable,
+)
 
 
 class Pooling(NamedTuple):

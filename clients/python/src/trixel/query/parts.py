@@ -7,8 +7,8 @@ dimensions, and cannot read itself. So each variable goes to the *part* that has
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
 
-from trixel.query.expression import Expression, Variable, all_levels, open_levels, rewrite, walk
-from trixel.query.frames import SAME_CELL, Grid, Join, Reduction, Source, Stage
+from trixel.query.expression import Expression, all_levels, open_levels, rewrite, walk
+from trixel.query.frames import SAME_CELL, Grid, Join, Reduction, Source, Stage, Variable
 
 
 class Parts:

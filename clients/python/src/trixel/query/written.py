@@ -17,7 +17,7 @@ from trixel.labels import Meaning
 from trixel.query import regions
 from trixel.query.area import MICRO, POLE, TURN, Arc, Box
 from trixel.query.expression import Level
-from trixel.query.frames import CYCLES, MAP, Degrees, Shape, Stage, Stored
+from trixel.query.frames import CYCLES, MAP, Degrees, Shape, Stored, WrittenJob
 from trixel.query.regions import Regions
 
 
@@ -92,7 +92,7 @@ def features_of(groups: list[dict[str, Any]]) -> Regions | None:
 
 
 @dataclass(frozen=True)
-class WrittenJob:
+class ParsedJob(WrittenJob):
     """`parsed` is the text as JSON. `files` has the name and content of each file of regions that it names.
 
     `described` has the datasets from which its dimensions have been taken.
@@ -105,7 +105,7 @@ class WrittenJob:
     described: dict[str, Described] = field(compare=False, default_factory=dict)
 
     @classmethod
-    def read(cls, job: Mapping[str, Any] | str | os.PathLike[str], nodes: Nodes) -> "WrittenJob":
+    def read(cls, job: Mapping[str, Any] | str | os.PathLike[str], nodes: Nodes) -> "ParsedJob":
         if isinstance(job, Mapping):
             text, folder = json.dumps(dict(job), default=_plain), Path()
             document = json.loads(text)
@@ -120,15 +120,14 @@ class WrittenJob:
         return cls(text, json.dumps(document), files, nodes)
 
     def document(self) -> dict[str, Any]:
-        """A fresh copy, with the GeoJSON in place of the names of its files."""
         job: dict[str, Any] = json.loads(self.parsed)
         for group in groups_of(job):
             if isinstance(name := group.get("regions"), str):
                 group["regions"] = regions.parse(dict(self.files)[name], name)
         return job
 
-    def stage(self) -> Stage:
-        return Stage(self)
+    def datasets(self) -> list[Stored]:
+        return [each.source for each in self.described.values()]
 
     @property
     def shape(self) -> Shape:
