@@ -185,13 +185,13 @@ def _texts(job: dict[str, Any]) -> tuple[str, str]:
 class Submission:
     """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
 
-    def __init__(self, catalog: Catalog, query: Query, saved_as: str | None = None) -> None:
+    def __init__(self, catalog: Catalog, query: Query, saved_as: str | None = None, *, is_finished: bool = True) -> None:
         saved = saves.SavedCoverage(catalog, saved_as, query) if saved_as else None
         coverage = saved or PinnedCoverage(catalog)
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)
         self.job: dict[str, Any] = compiled | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
-        self._finish = None if saved else finish_of(query, coverage)
+        self._finish = finish_of(query, coverage) if is_finished and not saved else None
         self._request = coverage.catalog.submission(generations)
         if (
             isinstance(job := query.frame, ParsedJob)

@@ -75,6 +75,14 @@ def with_leap_days(millis: NDArray[np.int64]) -> NDArray[np.int64]:
     return millis + DAY * skipped.searchsorted(millis, "right")
 
 
+def millis_of(dates: Any) -> NDArray[np.int64]:
+    """Of numpy's dates or cftime's. Those of `noleap` take the standard calendar's clock, as on the nodes."""
+    if (dates := np.asarray(dates)).dtype.kind == "M" or not dates.size:
+        return dates.astype("datetime64[ms]").astype(np.int64)
+    millis = np.asarray(cftime.date2num(dates, "milliseconds since 1970-01-01"), np.int64)
+    return with_leap_days(millis + without_leap_days(0)) if dates.flat[0].calendar == "noleap" else millis
+
+
 def period_of(label: object, calendar: str) -> tuple[int, int]:
     """The start and the excluded end of what a label names: all of a partial date, or one millisecond of a datetime."""
     try:

@@ -18,7 +18,8 @@ from trixel.api import views
 from trixel.api.groups import Entry, GroupBy, Key, aggregated, regridded
 from trixel.api.matches import Matches
 from trixel.api.operators import Operators, R
-from trixel.api.reductions import Formula, Reductions
+from trixel.api.reductions import Reductions
+from trixel.query.aggregates import Formula
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import Error, NotFound, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission

@@ -13,7 +13,8 @@ import numpy as np
 
 from trixel.api import views
 from trixel.api.operators import Operators, R
-from trixel.api.reductions import Formula, Reductions, aggregate
+from trixel.api.reductions import Reductions
+from trixel.query.aggregates import Formula, aggregate
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import bad_job
 from trixel.query import joining, logic, selection

@@ -6,18 +6,10 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 
 from trixel.errors import bad_job
+from trixel.query.logic import UFUNCS
 
 R = TypeVar("R", covariant=True)
 
-_UFUNCS = {
-    **{name: name for name in ("sqrt", "floor", "exp", "log", "sin", "cos", "radians", "negative")},
-    **{"absolute": "abs", "fabs": "abs", "deg2rad": "radians", "arctan2": "atan2"},
-    **{"minimum": "least", "maximum": "greatest", "power": "pow", "remainder": "mod"},
-    **{"add": "+", "subtract": "-", "multiply": "*", "divide": "/", "isnan": "missing"},
-    **{"equal": "==", "not_equal": "!=", "less": "<", "less_equal": "<=", "greater": ">", "greater_equal": ">="},
-    **{"bitwise_and": "&", "bitwise_or": "|", "invert": "~"},
-    **{"logical_and": "and", "logical_or": "or", "logical_not": "not"},
-}
 
 
 class Operators(ABC, Generic[R]):
@@ -26,12 +18,12 @@ class Operators(ABC, Generic[R]):
         """One of the operands is this object."""
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: object, **options: Any) -> R:
-        if method != "__call__" or options or ufunc.__name__ not in _UFUNCS:
+        if method != "__call__" or options or ufunc.__name__ not in UFUNCS:
             raise bad_job(
                 f"The nodes cannot compute this use of numpy.{ufunc.__name__}. They have abs, sqrt, floor, exp, log,"
                 " sin, cos, radians, arctan2, minimum and maximum, without options."
             )
-        return self._apply(_UFUNCS[ufunc.__name__], *operands)
+        return self._apply(UFUNCS[ufunc.__name__], *operands)
 
     def __add__(self, other: object) -> R:
         return self._apply("+", self, other)

@@ -9,25 +9,9 @@ from trixel.api.operators import R
 from trixel.errors import bad_job
 from trixel.query import logic
 from trixel.query.expression import NULL, OR_ZERO, Aggregate, Expression, Text, call, number
+from trixel.query.aggregates import METHODS, Formula, aggregate, deviation, moment, quantile
 from trixel.query.grouping import Dimensions
 
-Formula: TypeAlias = Callable[..., Expression]
-
-_METHODS = ("linear", "hazen", "median_unbiased", "weibull", "inverted_cdf")
-
-
-def aggregate(function: str, *constants: Expression) -> Formula:
-    return lambda *arguments: Aggregate(arguments, function, constants)
-
-
-def _moment(function: str, ddof: float) -> Formula:
-    def corrected(*arguments: Expression) -> Expression:
-        # `least` is missing wherever either of a pair is.
-        n = aggregate("count")(arguments[0] if len(arguments) == 1 else call("least", *arguments))
-        value = call("*", aggregate(function)(*arguments), call("/", n, call("-", n, number(ddof))))
-        return call("if", call(">", n, number(ddof)), value, NULL)
-
-    return corrected if ddof else aggregate(function)
 
 
 class Reductions(ABC, Generic[R]):
@@ -64,10 +48,10 @@ class Reductions(ABC, Generic[R]):
         return self._reduce(aggregate("mean"), dim, *([] if weights is None else [weights]))
 
     def var(self, dim: Dimensions = None, *, ddof: float = 0) -> R:
-        return self._reduce(_moment("var", ddof), dim)
+        return self._reduce(moment("var", ddof), dim)
 
     def std(self, dim: Dimensions = None, *, ddof: float = 0) -> R:
-        return self._reduce((lambda x: call("sqrt", _moment("var", ddof)(x))) if ddof else aggregate("std"), dim)
+        return self._reduce(deviation(ddof), dim)
 
     def median(self, dim: Dimensions = None) -> R:
         return self.quantile(0.5, dim)
@@ -76,13 +60,12 @@ class Reductions(ABC, Generic[R]):
         """An exact quantile, by numpy's `linear`, `hazen`, `median_unbiased`, `weibull` or `inverted_cdf`."""
         if not isinstance(q, numbers.Real) or not 0 <= q <= 1:
             raise bad_job(f"q must be one number from 0 to 1, not {q!r}. For several quantiles, use agg.")
-        if method not in _METHODS:
-            raise bad_job(f"There is no quantile method {method!r}. There are: {', '.join(_METHODS)}.")
-        interpolation = [] if method == "inverted_cdf" else [Text(f'"{method}"')]
-        return self._reduce(aggregate("quantile", number(q), *interpolation), dim)
+        if method not in METHODS:
+            raise bad_job(f"There is no quantile method {method!r}. There are: {', '.join(METHODS)}.")
+        return self._reduce(quantile(q, method), dim)
 
     def cov(self, y: object, dim: Dimensions = None, *, ddof: float = 1) -> R:
-        return self._reduce(_moment("cov", ddof), dim, y)
+        return self._reduce(moment("cov", ddof), dim, y)
 
     def corr(self, y: object, dim: Dimensions = None) -> R:
         return self._reduce(aggregate("corr"), dim, y)

@@ -161,6 +161,7 @@ class _Compiler:
                 "time": limits.time_of(cells, self._coverage, read),
                 "region": limits.region_of(frame, self._coverage),
                 "for_each": formulas.for_each,
+                "running": formulas.running,
                 "select": formulas.select(),
                 "where": where,
                 "group": group,

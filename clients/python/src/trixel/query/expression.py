@@ -100,7 +100,16 @@ class Aggregate(Branch):
         return self.pooled is None or dimension in self.pooled
 
 
-NULL = Text("null")
+@dataclass(frozen=True)
+class Running(Branch):
+    """A running value, once it has taken in this step. Its argument is its `next`, in which `SO_FAR` is itself."""
+
+    start: Expression
+
+
+NULL, SO_FAR = Text("null"), Text("so far")
+# Of a running value, in another's `next`: what it was before this step.
+EARLIER = "earlier"
 # Two functions that a job lacks. Each is its argument, or 0 where that is missing: of a test, and of a count or sum.
 HOLDS, OR_ZERO = "holds", "or_zero"
 # These take a partner's variable, and give that partner's own coordinate.

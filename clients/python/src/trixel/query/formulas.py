@@ -10,15 +10,19 @@ from typing import Any
 from trixel.errors import bad_job
 from trixel.query import logic
 from trixel.query.expression import (
+    EARLIER,
     HOLDS,
     NULL,
     OF_PARTNER,
     OR_ZERO,
+    SO_FAR,
     Aggregate,
+    Branch,
     Call,
     Expression,
     Level,
     Number,
+    Running,
     Text,
     all_levels,
     call,
@@ -66,21 +70,18 @@ def _masks(node: Expression) -> list[Expression]:
     if isinstance(node, Call) and node.function == "if":
         condition, value, other = node.arguments
         return [*_masks(value), condition] if other == NULL else []
-    if isinstance(node, Call) and node.function in ("and", "or", "missing", HOLDS):
+    if isinstance(node, Running) or (isinstance(node, Call) and node.function in ("and", "or", "missing", HOLDS)):
         return []
     return [mask for child in node.children for mask in _masks(child)]
 
 
 def unmasked(entry: Expression, masks: Container[Expression]) -> Expression:
-    """The same formula for the cells where all the masks are true."""
-    return rewrite(
-        entry,
-        lambda node: (
-            node.arguments[1]
-            if isinstance(node, Call) and node.function == "if" and node.arguments[0] in masks
-            else node
-        ),
-    )
+    """The same formula for the cells where all the masks are true. Running values pass through the others too."""
+    if isinstance(entry, Running) or not isinstance(entry, Branch):
+        return entry
+    node = replace(entry, arguments=tuple([unmasked(each, masks) for each in entry.arguments]))
+    is_mask = isinstance(node, Call) and node.function == "if" and node.arguments[0] in masks
+    return node.arguments[1] if is_mask else node
 
 
 def counted_once(entry: Expression, pooled: Sequence[Level]) -> Expression:
@@ -121,6 +122,9 @@ class Formulas:
         self._loops: dict[str, str] = {}
         self._levels: dict[str, Level] = {}
         self.for_each: dict[str, Any] = {}
+        self.running: dict[str, Any] = {}
+        self._running: dict[Running, str] = {}
+        self._within: str | None = None
         for level in levels:
             wanted = re.sub(r"\W|^(?=\d)", "_", level.dimension, flags=re.ASCII)
             name = self._loops[level.dimension] = unused(wanted, _RESERVED | self.for_each.keys())
@@ -162,6 +166,14 @@ class Formulas:
         match node:
             case Number(value=value):
                 return repr(plain(value)), _SIGN if value < 0 else _ATOM
+            case Text() if node == SO_FAR:
+                return str(self._within), _ATOM
+            case Running():
+                # One `next` sees only the others' values so far, so it works out their new ones itself.
+                name = self._running_name(node)
+                return f"({self.running[name]['next']})" if self._within else name, _ATOM
+            case Call(function=function, arguments=[Running() as running]) if function == EARLIER:
+                return self._running_name(running), _ATOM
             case Text(text=text):
                 return text, _ATOM
             case Level(dimension=dimension):
@@ -185,6 +197,14 @@ class Formulas:
                 arguments = (*node.arguments, *(node.constants if isinstance(node, Aggregate) else ()))
                 return f"{node.function}({', '.join(map(self.write, arguments))})", _ATOM
         raise AssertionError(node)
+
+    def _running_name(self, node: Running) -> str:
+        if node not in self._running:
+            outer, name = self._within, unused("_running", {*self._running.values(), *self.for_each})
+            self._within = self._running[node] = name
+            self.running[name] = {"start": self.write(node.start), "next": self.write(node.arguments[0])}
+            self._within = outer
+        return self._running[node]
 
     def _state_meaning(self, level: Level) -> None:
         """A loop over bare numbers would not find a variable's levels that are numbered otherwise."""

@@ -10,6 +10,15 @@ from trixel.query.expression import HOLDS, NULL, OR_ZERO, Aggregate, Call, Expre
 from trixel.query.frames import Variable
 
 COMPARISONS = ("==", "!=", "<", "<=", ">", ">=")
+UFUNCS = {
+    **{name: name for name in ("sqrt", "floor", "exp", "log", "sin", "cos", "radians", "negative")},
+    **{"absolute": "abs", "fabs": "abs", "deg2rad": "radians", "arctan2": "atan2"},
+    **{"minimum": "least", "maximum": "greatest", "power": "pow", "remainder": "mod"},
+    **{"add": "+", "subtract": "-", "multiply": "*", "divide": "/", "isnan": "missing"},
+    **{"equal": "==", "not_equal": "!=", "less": "<", "less_equal": "<=", "greater": ">", "greater_equal": ">="},
+    **{"bitwise_and": "&", "bitwise_or": "|", "invert": "~"},
+    **{"logical_and": "and", "logical_or": "or", "logical_not": "not"},
+}
 _ZERO = Number(0)
 
 

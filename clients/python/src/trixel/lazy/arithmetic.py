@@ -1,0 +1,98 @@
+"""numpy's functions of single cells, in a job's own."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from trixel.lazy.graph import Cellwise, cast
+from trixel.query import logic
+from trixel.query.expression import Expression, Number, call
+
+_ZERO, _ONE, _TWO = Number(0), Number(1), Number(2)
+
+
+def _whole_part(x: Expression) -> Expression:
+    return call("if", call("<", x, _ZERO), _ceiling(x), call("floor", x))
+
+
+def _ceiling(x: Expression) -> Expression:
+    return call("negative", call("floor", call("negative", x)))
+
+
+def _rounded(x: Expression) -> Expression:
+    """Half to even."""
+    rest, below = call("-", x, call("floor", x)), call("floor", x)
+    is_tie_up = call("and", call("==", rest, Number(0.5)), call("mod", below, _TWO))
+    return call("+", below, call("or", call(">", rest, Number(0.5)), is_tie_up))
+
+
+def _either(function: str, x: Expression, y: Expression) -> Expression:
+    return call("if", call("missing", x), y, call("if", call("missing", y), x, call(function, x, y)))
+
+
+def _other_leg(x: Expression) -> Expression:
+    return call("sqrt", call("*", call("-", _ONE, x), call("+", _ONE, x)))
+
+
+def _power(x: Expression, y: Expression) -> Expression:
+    return call("*", x, x) if y == _TWO else call("sqrt", x) if y == Number(0.5) else logic.applied("pow", x, y)
+
+
+_FORMULAS: dict[Any, Callable[..., Expression]] = {
+    **{getattr(np, name): partial(logic.applied, function) for name, function in logic.UFUNCS.items()},
+    np.where: lambda test, value, other: logic.where(value, test, other),
+    np.power: _power,
+    np.positive: lambda x: x,
+    np.square: lambda x: call("*", x, x),
+    np.reciprocal: lambda x: call("/", _ONE, x),
+    np.hypot: lambda x, y: call("sqrt", call("+", call("*", x, x), call("*", y, y))),
+    np.rad2deg: lambda x: call("*", x, Number(180 / math.pi)),
+    np.degrees: lambda x: call("*", x, Number(180 / math.pi)),
+    np.tan: lambda x: call("/", call("sin", x), call("cos", x)),
+    np.tanh: lambda x: call("-", _ONE, call("/", _TWO, call("+", call("exp", call("least", call("*", _TWO, x), Number(99))), _ONE))),
+    np.arctan: lambda x: call("atan2", x, _ONE),
+    np.arcsin: lambda x: call("atan2", x, _other_leg(x)),
+    np.arccos: lambda x: call("atan2", _other_leg(x), x),
+    np.log10: lambda x: call("/", call("log", x), Number(math.log(10))),
+    np.log2: lambda x: call("/", call("log", x), Number(math.log(2))),
+    np.log1p: lambda x: call("log", call("+", _ONE, x)),
+    np.expm1: lambda x: call("-", call("exp", x), _ONE),
+    np.ceil: _ceiling,
+    np.trunc: _whole_part,
+    np.rint: _rounded,
+    np.sign: lambda x: call("-", call(">", x, _ZERO), call("<", x, _ZERO)),
+    np.floor_divide: lambda x, y: call("floor", call("/", x, y)),
+    np.fmin: partial(_either, "least"),
+    np.fmax: partial(_either, "greatest"),
+    np.isfinite: lambda x: call("not", call("missing", x)),
+    np.logical_xor: lambda x, y: logic.applied("!=", logic.truth(x), logic.truth(y)),
+}
+_OF_BOOLEANS = {
+    **dict.fromkeys((np.bitwise_and, np.multiply), np.logical_and),
+    **dict.fromkeys((np.bitwise_or, np.add), np.logical_or),
+    np.invert: np.logical_not,
+    np.bitwise_xor: np.logical_xor,
+}
+
+
+def formula(step: Cellwise, arguments: list[Expression]) -> Expression | None:
+    function, kinds = step.function, {each.dtype.kind for each in step.arguments}
+    if not {step.dtype.kind, *kinds} <= {*"biuf"}:
+        return None
+    if function is cast and step.dtype.kind == "b":
+        return logic.truth(arguments[0])
+    # A narrow whole number may wrap round.
+    if step.dtype.kind in "iu" and step.dtype != np.int64 and kinds != {"b"}:
+        return None
+    if function is cast:
+        return _whole_part(arguments[0]) if step.dtype.kind == "i" and kinds == {"f"} else arguments[0]
+    if kinds == {"b"}:
+        function = _OF_BOOLEANS.get(function, function)
+    elif function is np.add:
+        return call("+", *arguments)
+    elif function in (np.bitwise_or, np.invert) or (function is np.bitwise_and and not isinstance(arguments[1], Number)):
+        return None
+    return _FORMULAS[function](*arguments) if function in _FORMULAS else None

@@ -1,0 +1,181 @@
+"""A duck array, which records numpy's steps in a graph, and the chunk manager by which xarray computes it."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint, list_chunkmanagers
+
+from trixel.lazy import evaluation, functions, graph
+from trixel.lazy.graph import Node, Opaque, Values
+
+
+class Deferred(NDArrayOperatorsMixin):
+    """To xarray it is a chunked array of one chunk, so nothing is computed before `compute` or `values`."""
+
+    def __init__(self, node: Node) -> None:
+        self.node = node
+
+    shape = property(lambda self: self.node.shape)
+    dtype = property(lambda self: self.node.dtype)
+    ndim = property(lambda self: len(self.node.shape))
+    size = property(lambda self: self.node.size)
+    nbytes = property(lambda self: self.size * self.dtype.itemsize)
+    chunks = property(lambda self: tuple((length,) for length in self.shape))
+    real = property(lambda self: self if self.dtype.kind != "c" else np.asarray(self).real)
+    imag = property(lambda self: np.zeros_like(self) if self.dtype.kind != "c" else np.asarray(self).imag)
+    T = property(np.transpose)
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Values:
+        return np.asarray(evaluation.computed([self.node])[0], dtype)
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: Any, **options: Any) -> Any:
+        if any(hasattr(each, "dims") for each in operands):
+            return NotImplemented
+        if method == "__call__" and ufunc.nout == 1 and not ufunc.signature and options.keys() <= {"out"}:
+            (target,) = options.get("out", [None])
+            if target is None or isinstance(target, Deferred):
+                result = functions.cellwise(ufunc, *_recorded(operands))
+                if target is None:
+                    return Deferred(result)
+                target.node = functions.astype(result, target.dtype)
+                return target
+        return _at_once(getattr(ufunc, method), operands, options)
+
+    def __array_function__(self, function: Any, types: Any, arguments: Any, options: dict[str, Any]) -> Any:
+        if known := functions.BY_NUMPYS.get(function):
+            result = known(*_recorded(arguments), **{name: _recorded(each) for name, each in options.items()})
+            if result is not NotImplemented:
+                return Deferred(result) if isinstance(result, Node) else result
+        return _at_once(function, arguments, options)
+
+    def __getitem__(self, key: Any) -> Deferred:
+        return Deferred(functions.indexed(self.node, _recorded(key if isinstance(key, tuple) else (key,))))
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        key = _replaced(key, np.asarray)
+
+        def assigned(values: Values, value: Values) -> Values:
+            (values := values.copy())[key] = value
+            return values
+
+        self.node = Opaque(self.shape, self.dtype, (self.node, functions.node_of(_recorded(value))), assigned)
+
+    def astype(self, dtype: Any, **_: Any) -> Deferred:
+        return Deferred(functions.astype(self.node, dtype))
+
+    def reshape(self, *shape: Any) -> Any:
+        return np.reshape(self, shape[0] if len(shape) == 1 else shape)
+
+    def transpose(self, *axes: Any) -> Any:
+        return np.transpose(self, axes[0] if len(axes) == 1 else axes or None)
+
+    def conj(self) -> Any:
+        return np.conj(self) if self.dtype.kind == "c" else self.copy()
+
+    conjugate = conj
+
+    def copy(self, *_: Any) -> Deferred:
+        return Deferred(self.node)
+
+    __copy__ = __deepcopy__ = copy
+
+    def rechunk(self, *_: Any, **__: Any) -> Deferred:
+        return self
+
+    def __getattr__(self, name: str) -> Any:
+        if name in ("all", "any", "clip", "cumsum", "max", "mean", "min", "ravel", "round", "squeeze", "std", "sum"):
+            return partial(getattr(np, name), self)
+        if name.startswith("_") or not callable(getattr(np.ndarray, name, None)):
+            raise AttributeError(name)
+        return lambda *arguments, **options: getattr(np.asarray(self), name)(*arguments, **options)
+
+    def __len__(self) -> int:
+        return len(np.broadcast_to(0, self.shape))
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(np.asarray(self))
+
+    def __bool__(self) -> bool:
+        return bool(np.broadcast_to(0, self.shape) if self.size != 1 else np.asarray(self))
+
+    def __float__(self) -> float:
+        return float(np.asarray(self))
+
+    def __int__(self) -> int:
+        return int(np.asarray(self))
+
+    def __repr__(self) -> str:
+        return self._repr_inline_(0)
+
+    def _repr_inline_(self, width: int) -> str:
+        return f"<lazy values{evaluation.origin_of(self.node)}>"
+
+
+def _replaced(value: Any, change: Callable[[Any], Any]) -> Any:
+    if type(value) in (list, tuple):
+        return type(value)(_replaced(each, change) for each in value)
+    return change(value) if isinstance(value, Deferred) else value
+
+
+def _recorded(value: Any) -> Any:
+    return _replaced(value, lambda each: each.node)
+
+
+def _at_once(function: Any, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    """Only numpy knows the shape of what any other function gives, so it is called here and now."""
+    nodes: list[Node] = []
+    _replaced([*arguments, *options.values()], lambda each: nodes.append(each.node))
+    lacking = graph.operation.get() or f"numpy.{function.__name__}"
+    values = dict(zip(nodes, evaluation.computed(nodes, lacking=lacking), strict=True))
+    loaded = partial(_replaced, change=lambda each: values[each.node])
+    return function(*loaded(arguments), **{name: loaded(each) for name, each in options.items()})
+
+
+class _Manager(ChunkManagerEntrypoint[Any]):
+    def __init__(self) -> None:
+        self.array_cls = Deferred
+
+    def chunks(self, data: Any) -> Any:
+        return data.chunks
+
+    def normalize_chunks(self, chunks: Any, shape: Any = None, *_: Any, **__: Any) -> Any:
+        return tuple((length,) for length in shape)
+
+    def from_array(self, data: Any, chunks: Any, **_: Any) -> Deferred:
+        return Deferred(functions.node_of(data))
+
+    def compute(self, *data: Any, **_: Any) -> tuple[Any, ...]:
+        values = iter(evaluation.computed([each.node for each in data if isinstance(each, Deferred)]))
+        return tuple(next(values) if isinstance(each, Deferred) else each for each in data)
+
+    persist = compute
+
+    @property
+    def array_api(self) -> Any:
+        return np
+
+    def store(self, sources: Any, targets: Any, regions: Any = None, **_: Any) -> None:
+        for values, target, region in zip(
+            self.compute(*sources), targets, regions or [None] * len(targets), strict=True
+        ):
+            target[region or ...] = values
+
+    def map_blocks(self, func: Any, *arguments: Any, dtype: Any = None, **options: Any) -> Any:
+        if dtype is None or options:
+            options = {name: each for name, each in options.items() if name not in ("chunks", "drop_axis", "new_axis")}
+            return _at_once(func, arguments, options)
+        first, *others = arguments
+        return Deferred(Opaque(first.shape, np.dtype(dtype), (first.node,), lambda values: func(values, *others)))
+
+    def apply_gufunc(self, func: Any, signature: str, *arguments: Any, **options: Any) -> Any:
+        results = tuple(map(Deferred, functions.generalized(func, signature, _recorded(arguments), **options)))
+        return results if len(results) > 1 else results[0]
+
+
+# An entry point would serve only an installed package, and not its source.
+list_chunkmanagers()["trixel"] = _Manager()

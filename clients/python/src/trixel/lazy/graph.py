@@ -1,0 +1,251 @@
+"""numpy's steps on arrays without labels, as a graph. xarray keeps the labels, and aligns and broadcasts by them.
+
+Every way to select, transpose, broadcast or shift is one operation, `take`. It is pushed down at once, so a graph is
+formulas of `View`s, each of which says which cell of its source stands at each place.
+
+An array here is *compact*: it has length 1 along each axis on which it does not depend.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from contextvars import ContextVar
+from dataclasses import dataclass, field, replace
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Values: TypeAlias = NDArray[Any]
+Shape: TypeAlias = tuple[int, ...]
+# For each axis of a source, the compact positions along it. `UNUSED` stands where the value cannot matter.
+Index: TypeAlias = tuple[NDArray[np.intp], ...]
+UNUSED = -1
+
+# What the user called, by which a refusal names the step that the nodes lack.
+operation: ContextVar[str | None] = ContextVar("operation", default=None)
+
+
+@dataclass(frozen=True, eq=False)
+class Node:
+    shape: Shape
+    dtype: np.dtype[Any]
+    operation: str | None = field(default_factory=operation.get, kw_only=True)
+
+    @property
+    def inputs(self) -> tuple[Node, ...]:
+        return ()
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+
+@dataclass(frozen=True, eq=False)
+class Local(Node):
+    values: Values
+
+
+@dataclass(frozen=True, eq=False)
+class View(Node):
+    source: Node
+    index: Index
+
+    @property
+    def inputs(self) -> tuple[Node, ...]:
+        return (self.source,)
+
+
+@dataclass(frozen=True, eq=False)
+class Step(Node):
+    arguments: tuple[Node, ...]
+
+    @property
+    def inputs(self) -> tuple[Node, ...]:
+        return self.arguments
+
+
+@dataclass(frozen=True, eq=False)
+class Cellwise(Step):
+    """A function of single cells. Its arguments have its own shape."""
+
+    function: Callable[..., Any]
+
+
+@dataclass(frozen=True, eq=False)
+class Scanned(Step):
+    """`nancumsum`, `cumsum` or `ffill`."""
+
+    function: str
+    axis: int
+
+
+class Key(NamedTuple):
+    """Each cell's group, from 0 to before `groups`. A cell with any other code is in none."""
+
+    codes: Node
+    groups: int
+
+
+@dataclass(frozen=True, eq=False)
+class Reduced(Step):
+    """Pools some axes, on which alone the keys depend. Its own are the others, and then one for each key.
+
+    It skips NaN. `function` is a job's aggregate, and `options` are numpy's.
+    """
+
+    function: str
+    axes: tuple[int, ...]
+    keys: tuple[Key, ...]
+    options: dict[str, Any]
+
+    @property
+    def inputs(self) -> tuple[Node, ...]:
+        return (*self.arguments, *(key.codes for key in self.keys))
+
+    @property
+    def kept(self) -> list[int]:
+        return [axis for axis in range(len(self.arguments[0].shape)) if axis not in self.axes]
+
+
+@dataclass(frozen=True, eq=False)
+class Opaque(Step):
+    """Any other function, of whole arrays. Only numpy can compute it."""
+
+    function: Callable[..., Any]
+
+
+def local(values: Any) -> Local:
+    values = np.asarray(values)
+    compact = values[tuple(slice(None if stride else 1) for stride in values.strides)]
+    # A copy, since the user may go on to change theirs.
+    return Local(values.shape, values.dtype, np.array(compact))
+
+
+def cast(values: Values) -> Values:
+    """Every `Cellwise` has its type, so this need do nothing."""
+    return values
+
+
+def along(values: Any, axis: int, ndim: int) -> Values:
+    return np.reshape(values, [-1 if each == axis else 1 for each in range(ndim)])
+
+
+def identity(shape: Shape) -> Index:
+    return tuple(along(np.arange(length), axis, len(shape)) for axis, length in enumerate(shape))
+
+
+def whole(source: Node) -> View:
+    return View(source.shape, source.dtype, source, identity(source.shape))
+
+
+def varying(compact: Values) -> list[int]:
+    return [axis for axis, length in enumerate(compact.shape) if length != 1]
+
+
+def gathered(compact: Values, index: Index, ndim: int, unused: Any = None) -> Values:
+    """Some places of a compact array, as a compact array of `ndim` axes."""
+    if not (axes := varying(compact)):
+        return compact.reshape((1,) * ndim)
+    found = compact[tuple(index[axis] if axis in axes else 0 for axis in range(compact.ndim))]
+    for axis in axes if unused is not None else ():
+        if (index[axis] == UNUSED).any():
+            found = np.where(index[axis] == UNUSED, unused, found)
+    return np.asarray(found)
+
+
+def take(node: Node, index: Index, shape: Shape) -> Node:
+    if shape == node.shape and all(map(np.array_equal, index, identity(shape))):
+        return node
+    if not (math.prod(shape) and node.size):
+        return local(np.broadcast_to(np.zeros((), node.dtype), shape))
+    done: dict[Node, Node] = {}
+
+    def taken(node: Node) -> Node:
+        if node not in done:
+            done[node] = _taken(node, index, shape, taken)
+        return done[node]
+
+    return taken(node)
+
+
+def _taken(node: Node, index: Index, shape: Shape, taken: Callable[[Node], Node]) -> Node:
+    match node:
+        case Local():
+            return replace(node, shape=shape, values=gathered(node.values, index, len(shape)))
+        case View():
+            own = tuple(gathered(each, index, len(shape), UNUSED) for each in node.index)
+            return _narrowed(replace(node, shape=shape, index=own))
+        case Cellwise():
+            return replace(node, shape=shape, arguments=tuple(map(taken, node.arguments)))
+        case Scanned() if len(axes := varying(index[node.axis])) == 1:
+            is_whole = np.array_equal(index[node.axis].ravel(), np.arange(node.shape[node.axis]))
+            if is_whole and sum(axes[0] in varying(each) for each in index) == 1:
+                return replace(node, shape=shape, arguments=tuple(map(taken, node.arguments)), axis=axes[0])
+    return View(shape, node.dtype, node, index)
+
+
+def _narrowed(view: View) -> View:
+    """A small part of a reduction needs only its own cells. A larger one still shares the whole with other views."""
+    if not isinstance(source := view.source, Reduced):
+        return view
+    index, argument = list(view.index), source.arguments[0]
+    wanted = [np.arange(length) for length in argument.shape]
+    for own, axis in enumerate(source.kept):
+        used = np.unique(index[own][index[own] != UNUSED])
+        if 0 < 2 * len(used) <= source.shape[own]:
+            wanted[axis], index[own] = used, np.where(index[own] == UNUSED, UNUSED, used.searchsorted(index[own]))
+    if (shape := tuple(map(len, wanted))) == argument.shape:
+        return view
+    part = np.ix_(*wanted)
+    source = replace(
+        source,
+        shape=(*(shape[axis] for axis in source.kept), *(key.groups for key in source.keys)),
+        arguments=tuple(take(each, part, shape) for each in source.arguments),
+        keys=tuple(Key(take(key.codes, part, shape), key.groups) for key in source.keys),
+    )
+    return replace(view, source=source, index=tuple(index))
+
+
+def broadcast(node: Node, shape: Shape) -> Node:
+    own = identity(shape)[len(shape) - len(node.shape) :]
+    first = np.zeros((1,) * len(shape), np.intp)
+    index = tuple(first if length == 1 else each for length, each in zip(node.shape, own, strict=True))
+    return node if shape == node.shape else take(node, index, shape)
+
+
+def take_along(node: Node, positions: Any, axis: int) -> Node:
+    shape = (*node.shape[:axis], len(positions), *node.shape[axis + 1 :])
+    index = list(identity(shape))
+    index[axis] = along(positions, axis, len(shape))
+    return take(node, tuple(index), shape)
+
+
+def cellwise(function: Callable[..., Any], dtype: Any, arguments: Sequence[Node]) -> Node:
+    shape = np.broadcast_shapes(*(each.shape for each in arguments))
+    arguments = [broadcast(each, shape) for each in arguments]
+    if len(known := [each.values for each in arguments if isinstance(each, Local)]) == len(arguments):
+        with np.errstate(all="ignore"):
+            return Local(shape, np.dtype(dtype), np.asarray(function(*known), dtype))
+    return Cellwise(shape, np.dtype(dtype), tuple(arguments), function)
+
+
+def reduced(
+    function: str, arguments: Sequence[Node], axes: Sequence[int], dtype: Any, keys: Sequence[Key] = (), **options: Any
+) -> View:
+    whole_shape = np.broadcast_shapes(*(each.shape for each in arguments))
+    shape = (*(length for axis, length in enumerate(whole_shape) if axis not in axes), *(key.groups for key in keys))
+    keys = tuple(Key(broadcast(key.codes, whole_shape), key.groups) for key in keys)
+    arguments = tuple(broadcast(each, whole_shape) for each in arguments)
+    return whole(Reduced(shape, np.dtype(dtype), arguments, function, tuple(sorted(axes)), keys, options))
+
+
+def walk(*roots: Node, into: Callable[[Node], bool] = lambda _: True) -> Iterator[Node]:
+    """Each node once, parents first."""
+    seen, waiting = set(), list(reversed(roots))
+    while waiting:
+        if (node := waiting.pop()) not in seen:
+            seen.add(node)
+            yield node
+            waiting.extend(reversed(node.inputs) if into(node) else ())

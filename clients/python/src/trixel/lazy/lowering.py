@@ -1,0 +1,319 @@
+"""Turns a graph into a query, and so into one job.
+
+A reduction becomes a job that visits the cells of one of its views, the *driver*. Its axes along which the driver has
+no time, `lat` or `lon` are loops. Other reductions are stages, and local arrays are formulas of the coordinates.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import partial, reduce
+
+import numpy as np
+
+from trixel import times
+from trixel.catalog import PinnedCoverage
+from trixel.errors import Refused
+from trixel.lazy import arithmetic, drivers, graph, tables
+from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, along, varying
+from trixel.lazy.places import Placed, Source, covering, positions_in, used
+from trixel.lazy.tables import Dates, Field
+from trixel.query import aggregates, grouping, limits, logic
+from trixel.query.expression import (
+    EARLIER,
+    NULL,
+    SO_FAR,
+    Expression,
+    Level,
+    Number,
+    Running,
+    Text,
+    all_levels,
+    call,
+    rewrite,
+)
+from trixel.query.frames import CYCLES, MAP, Classes, Grid, Reduction, Variable
+from trixel.query.model import Pooling
+
+_ZERO = Number(0)
+_MAX_STAGE_LEVELS = 1_000_000
+
+
+class LackingError(Exception):
+    """The nodes cannot take some step."""
+
+    def __init__(self, node: Node) -> None:
+        named = getattr(node, "function", None)
+        self.operation = node.operation or str(getattr(named, "__name__", named) or "this selection")
+
+
+class Lowering:
+    def __init__(self, coverage: PinnedCoverage) -> None:
+        self.coverage = coverage
+        self._known: dict[Node, Placed | LackingError] = {}
+
+    def placed(self, node: Node) -> Placed:
+        if node not in self._known:
+            try:
+                self._known[node] = self._placed(node)
+            except LackingError as lacking:
+                self._known[node] = lacking
+            except (tables.TooLargeError, RecursionError):
+                self._known[node] = LackingError(node)
+            except Refused as refusal:
+                if refusal.code not in ("BAD_JOB", "LIMIT_EXCEEDED"):
+                    raise
+                self._known[node] = LackingError(node)
+        if isinstance(found := self._known[node], LackingError):
+            raise found
+        return found
+
+    def _placed(self, node: Node) -> Placed:
+        match node:
+            case Source(placed=Placed() as placed):
+                return placed
+            case View():
+                return self.placed(node.source).seen_by(node)
+            case Reduced():
+                return _Job(self, node).placed()
+            case Cellwise() | Scanned():
+                return self.placed(Reduced(node.shape, node.dtype, (node,), "max", (), (), {}, operation=node.operation))
+        raise LackingError(node)
+
+
+class _Job:
+    def __init__(self, lowering: Lowering, node: Reduced) -> None:
+        self._lowering, self._node, (argument,) = lowering, node, node.arguments
+        self._shape, self._formulas = argument.shape, dict[Node, Expression]()
+        steps = list(graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned)))
+        if lacking := next((each for each in steps if not isinstance(each, Cellwise | Scanned | View | Local)), None):
+            raise LackingError(lacking)
+        views = {each: lowering.placed(each) for each in steps if isinstance(each, View)}
+        # A view that is nowhere used, such as a shift past the whole axis, has no cells.
+        self._views = {view: each for view, each in views.items() if all(len(used(x)) for x in each.labels.values())}
+        self._gaps = {view: (each.gaps, each.fill) for view, each in views.items() if each.gaps is not None}
+        if not self._views or not argument.size:
+            raise LackingError(node)
+        self._driver = self._best_driver()
+        self._links = {view: self._link(view) for view in self._views}
+        lead_in = max(each.lag for each in self._links.values())
+        self._cells, self._domain = covering(self._driver.placed, self._driver.labels, lead_in)
+        # For each axis, the driver's dimensions along it, or else its loop.
+        self._dimensions: dict[int, list[str]] = {}
+        for name, labels in self._driver.labels.items():
+            for axis in varying(labels):
+                self._dimensions.setdefault(axis, []).append(name)
+        loops = (axis for axis, length in enumerate(self._shape) if length > 1 and axis not in self._dimensions)
+        self._loops = {axis: self._loop(axis) for axis in loops}
+        self._fields: dict[int, list[Field]] = {}
+
+    def _best_driver(self) -> drivers.Driver:
+        def candidate(view: View) -> drivers.Driver:
+            return drivers.as_driver(self._views[view], self._node.arguments[0], self._node.axes, lagged=True)
+
+        view, best = max(((view, candidate(view)) for view in self._views), key=lambda each: each[1].rank)
+        if best.unfit:
+            self._restage(view, best.unfit)
+            best = candidate(view)
+        if best.unfit:
+            raise LackingError(self._node)
+        return best
+
+    def _link(self, view: View) -> drivers.Link:
+        if (link := drivers.link(self._views[view], self._driver)).unfit is not None:
+            self._restage(view, link.unfit)
+            # As a stage it may have lost the grid that an offset needs.
+            if (link := drivers.link(self._views[view], self._driver)).unfit:
+                self._restage(view, link.unfit)
+                link = drivers.link(self._views[view], self._driver)
+        if link.unfit is not None:
+            raise LackingError(self._node)
+        return link
+
+    def _restage(self, view: View, names: frozenset[str]) -> None:
+        origin = next(each for each in graph.walk(view) if isinstance(each, Source))
+        again = drivers.restaged(self._views[view], names, view, origin)
+        assert isinstance(again.source, Reduced)
+        if np.prod([key.groups for key in again.source.keys]) > _MAX_STAGE_LEVELS or self._node.options == drivers.AS_LEVELS:
+            raise LackingError(self._node)
+        try:
+            self._views[view] = self._lowering.placed(again)
+        except LackingError:
+            raise LackingError(self._node) from None
+
+    def _loop(self, axis: int) -> Level:
+        """Over the labels of some view's levels, if it has one for each place."""
+        own = (each for placed in self._views.values() for name, each in placed.labels.items() if name not in placed.domain)
+        found = next((each for each in own if varying(each) == [axis] and len(used(each)) == each.size), None)
+        values = range(self._shape[axis])
+        return Level(f"axis{axis}", values if found is None or found.ravel().tolist() == [*values] else tuple(found.ravel().tolist()))
+
+    def _fields_of(self, name: str, labels: Values) -> list[Field]:
+        shape = self._cells.source.shape
+        if name == "time":
+            return list(Dates(labels, shape.calendar, is_noleap=shape.is_noleap).fields())
+        return tables.place_fields(name, labels)
+
+    def _table(self, values: Values, known: Values | None = None) -> Expression:
+        for axis in {*varying(values)} - self._fields.keys():
+            labels = self._driver.labels
+            self._fields[axis] = (
+                [Field(self._loops[axis], np.array(self._loops[axis].values, float))]
+                if axis in self._loops
+                else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
+            )
+        return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+
+    def _is_selected(self, name: str) -> Expression | None:
+        """A test of the job's cells along one dimension, unless all of them are wanted."""
+        domain = self._domain[name]
+        wanted = np.isin(domain, self._driver.labels[name])
+        return None if wanted.all() else tables.table(wanted, [self._fields_of(name, domain)])
+
+    def _formula(self, node: Node) -> Expression:
+        if node not in self._formulas:
+            found = None
+            match node:
+                case Local() if node.dtype.kind in "biuf":
+                    found = self._table(node.values)
+                case View():
+                    found = self._read(node) if node in self._views else NULL
+                case Cellwise():
+                    found = arithmetic.formula(node, [self._formula(each) for each in node.arguments])
+                case Scanned():
+                    found = self._scan(node)
+            if found is None:
+                raise LackingError(node if not isinstance(node, Local) else self._node)
+            self._formulas[node] = found
+        return self._formulas[node]
+
+    def _read(self, view: View) -> Expression:
+        placed, link = self._views[view], self._links[view]
+        (entry,) = placed.query.on_cells()[1].entries.values()
+
+        def pick(node: Expression) -> Expression:
+            if not isinstance(node, Level):
+                return node
+            labels = placed.labels[node.dimension]
+            found = self._table(labels, ~np.isnan(labels))
+            if isinstance(found, Number):
+                return node.single(found.value)
+            # A bare loop picks by what its numbers mean in every dataset that it is used for.
+            is_plain = not isinstance(found, Level) or (not link.join and placed.query.frame == self._driver.placed.query.frame)
+            return found if is_plain else call("+", found, _ZERO)
+
+        entry = rewrite(entry, pick)
+        if link.join:
+            assert isinstance(entry, Variable)
+            entry = replace(entry, join=link.join)
+        if link.lag:
+            entry = Running((entry,), NULL)
+            for _ in range(link.lag):
+                entry = Running((call(EARLIER, entry),), NULL)
+        if view in self._gaps:
+            gaps, fill = self._gaps[view]
+            entry = call("if", self._table(gaps), self._table(np.full((), fill)), entry)
+        return entry
+
+    def _scan(self, node: Scanned) -> Expression | None:
+        labels = self._driver.labels.get("time", np.zeros(0)).ravel()
+        if self._shape[node.axis] > 1 and not (self._dimensions.get(node.axis) == ["time"] and (np.diff(labels) > 0).all()):
+            return None
+        x = self._formula(node.arguments[0])
+        is_gap = call("missing", x)
+        if self._shape[node.axis] == 1:
+            return call("if", is_gap, _ZERO, x) if node.function == "nancumsum" else x
+        start, step = {
+            "cumsum": (_ZERO, call("+", SO_FAR, x)),
+            "nancumsum": (_ZERO, call("if", is_gap, SO_FAR, call("+", SO_FAR, x))),
+            "ffill": (NULL, call("if", is_gap, SO_FAR, x)),
+        }[node.function]
+        selected = self._is_selected("time")
+        return Running((step if selected is None else call("if", selected, step, SO_FAR),), start)
+
+    def placed(self) -> Placed:
+        node, driver, source = self._node, self._driver, self._cells.source
+        kept = [name for axis in node.kept for name in self._dimensions.get(axis, [])]
+        space = [name for name in MAP if name in kept]
+        keep = space[0] if len(space) == 1 and source.shape.space == MAP else None
+        frame = Reduction(self._cells, "step" if "time" in kept else None, Grid(source) if space else None, keep)
+        ndim = len(node.shape)
+        labels = {name: along(driver.labels[name], own, ndim) for own, axis in enumerate(node.kept) for name in self._dimensions.get(axis, [])}
+        placed = driver.placed._replace(labels=labels, domain={name: self._domain[name] for name in kept}, gaps=None)
+        placed = placed if "time" in kept else placed._replace(end=None, may_move=False)
+        if holes := [np.isnan(each) for each in labels.values() if np.isnan(each).any()]:
+            fill = 0 if node.function in ("count", "sum") else np.nan
+            placed = placed._replace(gaps=reduce(np.logical_or, holes), fill=fill)
+
+        masks = [test for name in self._domain if name not in kept and (test := self._is_selected(name))]
+        for place, key in enumerate(node.keys):
+            if frame.time is None and (found := self._in_time(frame, key)):
+                frame, name, own, edges = found
+                placed = placed if edges is None else placed._replace(domain={**placed.domain, name: edges[:-1]}, end=edges[-1])
+                assert isinstance(key.codes, Local)
+                is_in = (key.codes.values >= 0) & (key.codes.values < key.groups)
+                masks += [] if is_in.all() else [self._table(is_in)]
+            else:
+                name, own = f"key{place}", np.arange(key.groups, dtype=float)
+                classes = Classes(name, self._formula(key.codes), "values", range(key.groups))
+                frame = replace(frame, classes=(*frame.classes, classes))
+            labels[name] = along(own, len(node.kept) + place, ndim)
+
+        x = self._formula(node.arguments[0])
+        looped = {axis: loop for axis, loop in self._loops.items() if axis in node.axes or loop.dimension in all_levels(x)}
+        # Each place along a pooled axis counts, even if the values are the same at all.
+        masks += [call("==", loop, loop) for loop in looped.values() if loop.dimension not in all_levels(x)]
+        x = reduce(lambda value, mask: call("if", mask, value, NULL), masks, x)
+        pooled = frozenset(loop.dimension for axis, loop in looped.items() if axis in node.axes)
+        query = grouping.reduced(Pooling(frame, pooled), {"value": self._aggregate(x)})
+        for axis, loop in self._loops.items():
+            if loop in query.kept():
+                labels[loop.dimension] = along(np.array(loop.values, float), node.kept.index(axis), ndim)
+        return placed._replace(query=query)
+
+    def _aggregate(self, x: Expression) -> Expression:
+        function, options = self._node.function, self._node.options
+        match function:
+            case "sum":
+                total = aggregates.aggregate("sum")(x)
+                return call("if", call("missing", total), _ZERO, total)
+            case "var":
+                return aggregates.moment("var", options.get("ddof", 0))(x)
+            case "std":
+                return aggregates.deviation(options.get("ddof", 0))(x)
+            case "quantile":
+                return aggregates.quantile(**options)(x)
+            case "argmin" | "argmax":
+                places = self._table(graph.identity(self._shape)[self._node.axes[0]])
+                return aggregates.aggregate(f"at_{function[3:]}")(places, x)
+        return aggregates.aggregate(function)(x)
+
+    def _in_time(self, frame: Reduction, key: Key) -> tuple[Reduction, str, Values, Values | None] | None:
+        """A job's own periods or cycle, if those are this key's groups: with the label of each, and any edges."""
+        if not isinstance(key.codes, Local) or self._driver.placed.may_move or self._node.options == drivers.AS_LEVELS:
+            return None
+        if [self._dimensions.get(axis) for axis in varying(key.codes.values)] != [["time"]]:
+            return None
+        stamps, codes = self._driver.labels["time"].ravel(), key.codes.values.ravel()
+        is_in = ~np.isnan(stamps) & (codes >= 0) & (codes < key.groups)
+        stamps, codes = stamps[is_in], codes[is_in].astype(int)
+        for grouped, name, own, edges in self._groupings(frame, stamps, codes) if len(codes) else ():
+            labels = np.full(key.groups, np.nan)
+            labels[codes] = own
+            if np.array_equal(labels[codes], own) and len(used(labels)) == len(np.unique(codes)) > 1:
+                return grouped, name, labels, edges
+        return None
+
+    def _groupings(self, frame: Reduction, stamps: Values, codes: Values) -> Iterator[tuple[Reduction, str, Values, Values | None]]:
+        shape, firsts = frame.shape, np.sort(stamps[np.unique(codes, return_index=True)[1]])
+        if len(np.unique(codes)) == 1 + np.count_nonzero(np.diff(codes[np.argsort(stamps)])):
+            hours = int(np.median(np.diff(firsts))) // times.HOUR if len(firsts) > 1 else 0
+            lengths = {"year": (365, 366), "season": (90, 92), "month": (28, 31)}
+            periods = [name for name, (low, high) in lengths.items() if len(firsts) < 4 or 0.9 * low <= hours / 24 <= high]
+            periods += [{1: "hour", 24: "day"}.get(hours, f"{hours}h")] if hours else []
+            for period in periods:
+                edges = limits.period_edges(grouped := replace(frame, time=period), (), self._lowering.coverage)
+                if edges is not None and len(edges) and edges[0] <= stamps.min() and stamps.max() < edges[-1]:
+                    yield grouped, "time", edges[edges.searchsorted(stamps, "right") - 1].astype(float), edges.astype(float)
+        parts = Dates(stamps, shape.calendar, is_noleap=shape.is_noleap).parts
+        for cycle in CYCLES.values():
+            yield replace(frame, time=cycle.dimension), cycle.dimension, parts[cycle.field], None

@@ -1,0 +1,108 @@
+"""Where the values of a graph's node lie among the cells of a query."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from trixel import times
+from trixel.catalog import Catalog
+from trixel.lazy import graph
+from trixel.lazy.graph import Node, Values, View
+from trixel.query.area import HALF_TURN, TURN
+from trixel.query.frames import MAP, Cells
+from trixel.query.model import Query
+
+GRID = ("time", *MAP)
+
+
+class Placed(NamedTuple):
+    """A query of one variable, with its label along each of its dimensions, as a compact array over the node's axes.
+
+    Labels are a job's: milliseconds, wrapped microdegrees, or the numbers of levels. NaN stands for no cell.
+    `domain` has all the query's own of time, `lat` and `lon`, in ascending or eastward order. If its steps are
+    periods, the last of them ends at `end`. If it `may_move`, a job may take its steps as before their stamps.
+    """
+
+    query: Query
+    labels: dict[str, Values]
+    domain: dict[str, Values]
+    end: float | None = None
+    may_move: bool = False
+    # Where the node has `fill`, whatever the labels say.
+    gaps: Values | None = None
+    fill: float = np.nan
+
+    def seen_by(self, view: View) -> "Placed":
+        ndim = len(view.shape)
+        found = {name: graph.gathered(each, view.index, ndim, np.nan) for name, each in self.labels.items()}
+        gaps = None if self.gaps is None else graph.gathered(self.gaps, view.index, ndim)
+        return self._replace(labels={name: _tight(each) for name, each in found.items()}, gaps=gaps)
+
+    def positions(self, name: str, labels: Values | None = None) -> Values:
+        """In its domain. NaN for a label that is not there."""
+        return positions_in(self.domain[name], self.labels[name] if labels is None else labels)
+
+
+@dataclass(frozen=True, eq=False)
+class Source(Node):
+    """Values that a query gives. `fetch` reads a stored variable's cells, given the positions along each axis."""
+
+    catalog: Catalog
+    placed: Placed | None
+    name: str = ""
+    is_of_a_view: bool = False
+    fetch: Callable[[Catalog, list[Values]], Values] | None = None
+    check: Callable[[Catalog], object] = lambda _: None
+
+
+def _tight(labels: Values) -> Values:
+    """Compact along every axis on which it varies only by its gaps."""
+    for axis in graph.varying(labels) if len(graph.varying(labels)) > 1 else ():
+        least, greatest = np.fmin.reduce(labels, axis, keepdims=True), np.fmax.reduce(labels, axis, keepdims=True)
+        labels = least if np.array_equal(least, greatest, equal_nan=True) else labels
+    found = used(labels)
+    return found.reshape((1,) * labels.ndim) if len(found) == 1 else labels
+
+
+def used(labels: Values) -> Values:
+    return np.unique(labels[~np.isnan(labels)])
+
+
+def positions_in(domain: Values, labels: Values) -> Values:
+    order = np.argsort(domain)
+    found = order[domain[order].searchsorted(labels).clip(max=len(domain) - 1)]
+    return np.where(domain[found] == labels, found, np.nan)
+
+
+def wrapped(microdegrees: Values) -> Values:
+    return (microdegrees + HALF_TURN) % TURN - HALF_TURN
+
+
+def eastward(longitudes: Values) -> Values:
+    """From the widest gap on."""
+    ordered = np.sort(longitudes)
+    return np.roll(ordered, -int(np.diff(ordered, prepend=ordered[-1] - TURN).argmax()))
+
+
+def covering(placed: Placed, labels: dict[str, Values], lead_in: int = 0) -> tuple[Cells, dict[str, Values]]:
+    """The fewest cells that a job can visit to take in these labels and some earlier steps, and their own labels."""
+    cells, domain = placed.query.on_cells()[0], {}
+    for name, own in placed.domain.items():
+        positions = used(placed.positions(name, labels[name])).astype(int)
+        first, last = max(0, positions[0] - lead_in * (name == "time")), positions[-1]
+        domain[name] = own[first : last + 1]
+        if name == "lon" and len(own) > 2 and (gaps := np.diff(own, prepend=own[-1]) % TURN)[0] <= gaps[1:].max():
+            # The grid closes round the globe, so any gap in the selection may be left out.
+            skipped = np.diff(positions, prepend=last - len(own))
+            domain[name] = np.roll(own, -positions[skipped.argmax()])[: len(own) - skipped.max() + 1]
+        start, end = int(domain[name][0]), int(domain[name][-1])
+        if name == "time":
+            earliest = int(own[first - 1]) + 1 if first else start - 2 * times.DAY
+            start = max(earliest, start - 2 * times.DAY) if placed.may_move else start
+            cells = replace(cells, start=start, end=end + 1, is_picked=False)
+        elif len(domain[name]) < len(own):
+            narrowed = cells.area.with_latitudes if name == "lat" else cells.area.with_longitudes
+            cells = replace(cells, area=narrowed(start, end))
+    return replace(cells, dropped=frozenset()), domain

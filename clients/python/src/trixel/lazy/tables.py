@@ -1,0 +1,180 @@
+"""Small local arrays as formulas of a job's coordinates. Any formula that is guessed is checked against every value."""
+
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import cftime
+import numpy as np
+
+from trixel import times
+from trixel.lazy.graph import Values
+from trixel.query.area import MICRO
+from trixel.query.expression import NULL, Expression, Number, Text, call, number
+
+# A job may have 4,000 different steps, and each choice takes up to four.
+_MAX_CHOICES = 900
+
+
+class TooLargeError(Exception):
+    pass
+
+
+class Field(NamedTuple):
+    """A formula, and its value at each position of an axis. NaN stands where no cell is visited."""
+
+    formula: Expression
+    values: Values
+
+
+class Dates:
+    """The time fields of some stamps."""
+
+    def __init__(self, stamps: Values, calendar: str, *, is_noleap: bool) -> None:
+        self._stamps, self._calendar, self._is_noleap = stamps, calendar, is_noleap
+
+    @cached_property
+    def parts(self) -> dict[str, Values]:
+        days, rest = np.divmod(np.nan_to_num(self._stamps).astype(np.int64), times.DAY)
+        if self._calendar == times.STANDARD:
+            years, months = (days.astype("datetime64[D]").astype(f"datetime64[{unit}]") for unit in "YM")
+            year, month = years.astype(int) + 1970, months.astype(int) % 12 + 1
+            day, day_of_year = (days - each.astype("datetime64[D]").astype(int) + 1 for each in (months, years))
+        else:
+            dates = cftime.num2date(days, "days since 1970-01-01", self._calendar, has_year_zero=True)
+            year, month, day, day_of_year = np.array([(d.year, d.month, d.day, d.dayofyr) for d in dates]).T
+        found = {"year": year, "month": month, "day": day, "day_of_year": day_of_year, "hour": rest // times.HOUR}
+        if self._is_noleap:
+            is_leap = (year % 4 == 0) & ((year % 100 != 0) | (year % 400 == 0))
+            found["day_of_365"] = day_of_year - (is_leap & (month > 2))
+        return {name: np.where(np.isnan(self._stamps), np.nan, each) for name, each in found.items()}
+
+    def fields(self) -> Iterator[Field]:
+        parts = self.parts
+        yield from (Field(Text(name), values) for name, values in parts.items())
+        yield Field(call("+", call("*", Number(12), Text("year")), Text("month")), 12 * parts["year"] + parts["month"])
+        if self._is_noleap:
+            days = call("+", call("*", Number(365), Text("year")), Text("day_of_365"))
+            hours = 24 * (365 * parts["year"] + parts["day_of_365"]) + parts["hour"]
+            yield Field(call("+", call("*", Number(24), days), Text("hour")), hours)
+        # Whole milliseconds, so that even steps are even.
+        yield Field(call("floor", call("+", call("*", Text("time"), Number(times.DAY)), Number(0.5))), self._stamps)
+        yield Field(Text("time"), self._stamps / times.DAY)
+
+
+def place_fields(name: str, microdegrees: Values) -> list[Field]:
+    degrees = microdegrees / MICRO
+    whole = Field(call("floor", call("+", call("*", Text(name), Number(MICRO)), Number(0.5))), microdegrees)
+    if name == "lat":
+        cosine = Field(call("cos", call("radians", Text(name))), np.cos(np.radians(degrees)))
+        sine = Field(call("sin", call("radians", Text(name))), np.sin(np.radians(degrees)))
+        return [Field(Text(name), degrees), whole, cosine, sine, Field(call("sqrt", cosine.formula), cosine.values**0.5)]
+    eastward = Field(call("mod", whole.formula, Number(360 * MICRO)), microdegrees % (360 * MICRO))
+    return [Field(Text(name), degrees), whole, eastward]
+
+
+def table(values: Values, fields: Sequence[Sequence[Field]], known: Values | None = None) -> Expression:
+    """A compact array, given the fields of each of its axes. Its values do not matter where `known` is false."""
+    values = np.asarray(values, float)
+    known = np.broadcast_to(True if known is None else known, values.shape)
+    if np.isinf(values[known]).any():
+        raise TooLargeError
+    result = _table(values, known, fields)
+    if result is not None and result.steps > 5 * _MAX_CHOICES:
+        raise TooLargeError
+    return NULL if result is None else result
+
+
+def _table(values: Values, known: Values, fields: Sequence[Sequence[Field]]) -> Expression | None:
+    if not known.any():
+        return None
+    if len(distinct := np.unique(values[known])) == 1:
+        return number(float(distinct[0]))
+    axes = [axis for axis, length in enumerate(values.shape) if length > 1]
+    # The longest comes last, since only that one can be fitted.
+    axis = min(axes, key=lambda each: values.shape[each])
+    is_visited = ~np.isnan(fields[axis][0].values)
+    if len(axes) == 1:
+        used = known.ravel() & is_visited
+        return _of_one_axis(values.ravel()[used], [Field(each.formula, each.values[used]) for each in fields[axis]])
+    if len(distinct) > _MAX_CHOICES or values.shape[axis] > _MAX_CHOICES:
+        raise TooLargeError
+    rows = {place: _table(values.take([place], axis), known.take([place], axis), fields) for place in np.flatnonzero(is_visited)}
+    found = {place: row for place, row in rows.items() if row is not None}
+    choices = list(dict.fromkeys(found.values()))
+    codes = np.array([choices.index(row) for row in found.values()], float)
+    field, edges, picks = _fewest_runs(codes, [Field(each.formula, each.values[list(found)]) for each in fields[axis]])
+    return _search(field, edges, [choices[int(each)] for each in picks])
+
+
+def _of_one_axis(values: Values, fields: Sequence[Field]) -> Expression | None:
+    if not len(values):
+        return None
+    if len(np.unique(values)) > 2:
+        fitted = (each for fit in (_in_proportion, _in_even_runs) for field in fields if (each := fit(field, values)))
+        if found := next(fitted, None):
+            return found
+    field, edges, picks = _fewest_runs(values, fields)
+    if len(picks) > _MAX_CHOICES:
+        raise TooLargeError
+    if sorted(picks.tolist()) == [0, 1]:
+        return call("<" if picks[0] else ">", field, Number(float(edges[0])))
+    return _search(field, edges, [number(each) for each in picks.tolist()])
+
+
+def _runs(field: Field, values: Values) -> tuple[Values, Values] | None:
+    """The places in the field's order at which the value changes. None unless it depends on the field alone."""
+    order = np.argsort(field.values, kind="stable")
+    keys, codes = field.values[order], np.unique(values, return_inverse=True)[1][order]
+    changes = np.flatnonzero(np.diff(codes)) + 1
+    # The nodes' sines may differ from numpy's in the last bit.
+    return None if (keys[changes] - keys[changes - 1] < 1e-12).any() else (order, changes)
+
+
+def _fewest_runs(values: Values, fields: Sequence[Field]) -> tuple[Expression, Values, Values]:
+    found = [(field, *runs) for field in fields if (runs := _runs(field, values))]
+    if not found:
+        raise TooLargeError
+    field, order, changes = min(found, key=lambda each: (len(each[2]), each[0].formula.steps))
+    keys = field.values[order]
+    return field.formula, (keys[changes - 1] + keys[changes]) / 2, values[order][[0, *changes]]
+
+
+def _search(field: Expression, edges: Values, choices: Sequence[Expression]) -> Expression:
+    if not (half := len(choices) // 2):
+        return choices[0]
+    below, above = _search(field, edges[: half - 1], choices[:half]), _search(field, edges[half:], choices[half:])
+    return call("if", call("<", field, Number(float(edges[half - 1]))), below, above)
+
+
+def _linear(formula: Expression, scale: float, offset: float) -> Expression:
+    formula = formula if scale == 1 else call("*", formula, Number(float(scale)))
+    return call("+", formula, Number(float(offset))) if offset else formula
+
+
+def _in_proportion(field: Field, values: Values) -> Expression | None:
+    keys = field.values
+    if np.isnan(values).any() or keys.min() == keys.max():
+        return None
+    low, high, largest = keys.argmin(), keys.argmax(), abs(keys).argmax()
+    slope = (values[high] - values[low]) / (keys[high] - keys[low])
+    # Whole numbers may be codes, which must be exact.
+    is_rounded = isinstance(field.formula, Text) or (values == values.round()).all()
+    for scale, offset in (values[largest] / keys[largest], 0), (slope, values[low] - slope * keys[low]):
+        if np.allclose(keys * scale + offset, values, rtol=0 if is_rounded else 1e-15, atol=0):
+            return None if is_rounded and (keys != keys.round()).any() and field.formula.steps > 1 else _linear(field.formula, scale, offset)
+    return None
+
+
+def _in_even_runs(field: Field, values: Values) -> Expression | None:
+    """A staircase on whole numbers, such as each step's position, or its week."""
+    if (field.values != field.values.round()).any() or np.isnan(values).any() or not (runs := _runs(field, values)):
+        return None
+    keys, values = field.values[runs[0]], values[runs[0]]
+    starts, levels = keys[runs[1]], values[runs[1]]
+    rise = min(np.diff(values)[runs[1] - 1], key=abs)
+    width = (starts[-1] - starts[0]) * rise / (levels[-1] - levels[0]) if levels[-1] != levels[0] else 0
+    if width <= 0 or not np.array_equal(np.floor((keys - starts[0]) / width) * rise + levels[0], values):
+        return None
+    stair = call("floor", call("/", _linear(field.formula, 1, -starts[0]), Number(float(width))))
+    return _linear(stair, rise, levels[0])
