@@ -7,10 +7,10 @@ clear = rain.where(store["cloud"].match_cell(rain, within="30min").mask == 0)
 ds = clear.groupby(tx.degrees(1), time="1D").agg(clear_rain="mean", samples="count").open()
 """
 
-from trixel.api.arrays import Array, Dataset
-from trixel.api.groups import GroupBy, by, degrees, grid, trixels
+from trixel.api.groups import by, degrees, grid, trixels
 from trixel.errors import CoverageWarning, Error, Refused, Unavailable
 from trixel.jobs import Job
+from trixel.labelled.arrays import Array, Dataset, GroupBy
 from trixel.query.regions import regions
 from trixel.store import Store, connect, local
 

@@ -185,7 +185,9 @@ def _texts(job: dict[str, Any]) -> tuple[str, str]:
 class Submission:
     """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
 
-    def __init__(self, catalog: Catalog, query: Query, saved_as: str | None = None, *, is_finished: bool = True) -> None:
+    def __init__(
+        self, catalog: Catalog, query: Query, saved_as: str | None = None, *, is_finished: bool = True
+    ) -> None:
         saved = saves.SavedCoverage(catalog, saved_as, query) if saved_as else None
         coverage = saved or PinnedCoverage(catalog)
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)

@@ -9,18 +9,17 @@ from contextlib import ExitStack
 from dataclasses import replace
 from numbers import Real
 from pathlib import Path
-from typing import Any, Literal, Self, cast
+from typing import Any, Literal, Self
 
 import pandas as pd
 import xarray as xr
 
 from trixel import cells, command, exports, ingest, jobs, rights, times, versions
-from trixel.api import labelled
-from trixel.api.arrays import QueryDataset
-from trixel.api.labelled import Dataset
 from trixel.catalog import EDGES, MAX_CELL_BYTES, Catalog
 from trixel.errors import NotFound, Refused, bad_argument
 from trixel.jobs import MAX_BYTES, Job
+from trixel.labelled import arrays
+from trixel.labelled.arrays import Dataset
 from trixel.query import compiler
 from trixel.query.model import Query
 from trixel.query.written import ParsedJob
@@ -75,7 +74,7 @@ class Store:
     def query(self, job: Mapping[str, Any] | str | os.PathLike[str]) -> Dataset:
         """The lazy result of any job, given as a dict or as the path of its YAML or JSON."""
         written = ParsedJob.read(job, self._catalog)
-        return cast(Dataset, QueryDataset(self._catalog, Query(written, compiler.entries_of(written))))
+        return arrays.written(self._catalog, Query(written, compiler.entries_of(written)))
 
     def ingest(
         self, name: str, data: ingest.Data, *, create: bool = False, granule: str | None = None, **options: Any
@@ -149,7 +148,7 @@ class Store:
         if not isinstance(name, str) or not name:
             raise NotFound("BAD_ARGUMENT", f"{name!r} is not the name of a dataset.")
         try:
-            return labelled.stored(self._catalog, name)
+            return arrays.stored(self._catalog, name)
         except Refused as error:
             raise (NotFound(error.code, error.message) if error.code == "UNKNOWN_DATASET" else error) from None
 

@@ -13,17 +13,17 @@ from typing import Any, Never, TypeAlias, cast, overload
 import numpy as np
 import xarray as xr
 
-from trixel import saves, times
+from trixel import times
 from trixel.api import views
 from trixel.api.groups import Entry, GroupBy, Key, aggregated, regridded
 from trixel.api.matches import Matches
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Reductions
-from trixel.query.aggregates import Formula
 from trixel.catalog import Catalog, PinnedCoverage
-from trixel.errors import Error, NotFound, Unavailable, bad_job
+from trixel.errors import NotFound, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.query import grouping, joining, logic, longitudes, selection
+from trixel.query.aggregates import Formula
 from trixel.query.expression import HOLDS, NULL, OF_PARTNER, Call, Expression, Text, all_levels, call, number
 from trixel.query.frames import MAP, Cells, Stored, public_name
 from trixel.query.grouping import Dimensions
@@ -54,17 +54,17 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def attrs(self) -> dict[str, Any]: ...
 
     @property
-    def lat(self) -> Array:
+    def lat(self) -> QueryArray:
         """The latitude of each cell's centre, in degrees. A matched partner has its own, as for `lon` and `time`."""
         return self._coordinate("lat", lambda _: Text("lat"))
 
     @property
-    def lon(self) -> Array:
+    def lon(self) -> QueryArray:
         """The longitude of each cell's centre, as its file labelled it: from 0 to 360, say."""
         return self._coordinate("lon", lambda cells: longitudes.labels(cells, self._coverage()))
 
     @property
-    def time(self) -> Array:
+    def time(self) -> QueryArray:
         """Each cell's time, in days since 1970. It compares with dates, and has `dt.year` to `dt.minute`."""
         return self._coordinate("time", lambda _: _TIME)
 
@@ -102,9 +102,9 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def resample(self, *, time: str) -> GroupBy[R]:
         return self.groupby(time=time)
 
-    def agg(self, dim: Dimensions = None, **entries: Entry) -> Dataset:
+    def agg(self, dim: Dimensions = None, **entries: Entry) -> QueryDataset:
         """Several reductions from one scan. An entry is a reduction's name, or a function of these values."""
-        return cast(Dataset, aggregated(self, None, dim, entries))
+        return cast(QueryDataset, aggregated(self, None, dim, entries))
 
     def regrid(self, target: object, method: str) -> R:
         """Interpolates each step to a dataset's grid, or to GeoJSON Points: "nearest", "bilinear" or "conservative"."""
@@ -130,16 +130,11 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         """Streams a result of any size into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
         return self._submission().download(path)
 
-    def save(self, name: str) -> Dataset:
+    def save(self, name: str) -> None:
         """Makes the result a stored dataset, without its passing through this machine."""
         if self._catalog.snapshot is not None:
             raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
         Submission(self._catalog, self._query, str(name)).save(str(name))
-        try:
-            return stored(self._catalog, name)
-        except Error as error:
-            # A refusal would say that nothing was changed.
-            raise Unavailable("CATALOG_UNAVAILABLE", f"'{name}' was saved, but could not be opened. {error}") from None
 
     @property
     def values(self) -> Never:
@@ -158,7 +153,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         return views.as_html(self._summary())
 
     def _summary(self) -> views.Summary:
-        return views.summary(type(self).__name__, self._catalog, self._query)
+        return views.summary(type(self).__name__.removeprefix("Query"), self._catalog, self._query)
 
     def _submission(self) -> Submission:
         return Submission(self._catalog, self._query)
@@ -169,7 +164,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def _with(self, query: Query) -> R:
         return cast(R, type(self)(self._catalog, query))
 
-    def _coordinate(self, name: str, formula: Callable[[Cells], Expression]) -> Array:
+    def _coordinate(self, name: str, formula: Callable[[Cells], Expression]) -> QueryArray:
         cells, query = self._query.on_cells()
         partner = joining.partner_of(query, name)
         if not (partner and partner.join):
@@ -178,15 +173,15 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         if isinstance(source, Stored) and name in self._catalog.describe_again(source).query().entries:
             raise bad_job(f"'{source.name}' has a variable '{name}', which hides a partner's own. Match that instead.")
         own = joining.of_partner(partner, formula(Cells(source)))
-        return Array(self._catalog, replace(query, entries={_UNNAMED: own}))
+        return QueryArray(self._catalog, replace(query, entries={_UNNAMED: own}))
 
     def _is_time(self) -> bool:
         first, *others = self._query.entries.values()
         return not others and (first == _TIME or (isinstance(first, Call) and OF_PARTNER.get(first.function) == "time"))
 
-    def _field(self, dimension: str, field: Expression) -> Array:
+    def _field(self, dimension: str, field: Expression) -> QueryArray:
         selection.check_dimensions([dimension], [*self._query.dimensions(), *self._query.dropped()])
-        return Array(self._catalog, replace(self._query.on_cells()[1], entries={_UNNAMED: field}))
+        return QueryArray(self._catalog, replace(self._query.on_cells()[1], entries={_UNNAMED: field}))
 
     def _operands(self, *operands: object) -> list[Query]:
         """All on one frame. A number is the same at every cell."""
@@ -221,14 +216,17 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def _rows(self, operands: Sequence[object]) -> tuple[Lazy[Any], list[Query], dict[str, list[Expression]]]:
         """The operand that the result will be like, all their queries, and the arguments for each of its variables."""
         queries = self._operands(*operands)
-        model = min((each for each in operands if isinstance(each, Lazy)), key=lambda each: isinstance(each, Array))
+        model = min(
+            (each for each in operands if isinstance(each, Lazy)), key=lambda each: isinstance(each, QueryArray)
+        )
         names = model._query.entries.keys()
-        if any(isinstance(each, Dataset) and each._query.entries.keys() != names for each in operands):
+        if any(isinstance(each, QueryDataset) and each._query.entries.keys() != names for each in operands):
             raise bad_job("Datasets combine only if they have the same variables. Pick a variable of each.")
         pairs = list(zip(operands, queries, strict=True))
         rows = {
             name: [
-                query.entries[name if isinstance(each, Dataset) else next(iter(query.entries))] for each, query in pairs
+                query.entries[name if isinstance(each, QueryDataset) else next(iter(query.entries))]
+                for each, query in pairs
             ]
             for name in names
         }
@@ -261,12 +259,12 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
             raise bad_job(f"Values can be matched to an Array or a Dataset, not to a {type(x).__name__}.")
         return self._with(joining.matched(self._query, self._operands(x)[0], options))
 
-    def _dataset(self, arrays: Mapping[str, object]) -> Dataset:
-        if any(isinstance(array, Dataset) and len(array) != 1 for array in arrays.values()):
+    def _dataset(self, arrays: Mapping[str, object]) -> QueryDataset:
+        if any(isinstance(array, QueryDataset) and len(array) != 1 for array in arrays.values()):
             raise bad_job("Each entry must be one variable, such as lambda d: d.rate.mean().")
         queries = self._operands(*arrays.values())
         entries = {name: next(iter(query.entries.values())) for name, query in zip(arrays, queries, strict=True)}
-        return Dataset(self._catalog, replace(queries[0], entries=entries))
+        return QueryDataset(self._catalog, replace(queries[0], entries=entries))
 
 
 def _equals_any(value: Expression, *choices: Expression) -> Expression:
@@ -277,7 +275,7 @@ def _equals_any(value: Expression, *choices: Expression) -> Expression:
     return call("or", _equals_any(value, *choices[:half]), _equals_any(value, *choices[half:]))
 
 
-class Array(Lazy["Array"]):
+class QueryArray(Lazy["QueryArray"]):
     """One lazy variable. Names mean what those of `xarray.DataArray` do."""
 
     @property
@@ -300,7 +298,7 @@ class Array(Lazy["Array"]):
             )
         return TimeFields(self)
 
-    def rename(self, name: str) -> Array:
+    def rename(self, name: str) -> QueryArray:
         return self._with(replace(self._query, entries={name: self._query.entries[self.name]}))
 
     def compute(self, *, max_bytes: int = MAX_BYTES) -> xr.DataArray:
@@ -313,7 +311,7 @@ class Array(Lazy["Array"]):
 class TimeFields:
     """The parts of each cell's date, in its dataset's calendar."""
 
-    def __init__(self, time: Array) -> None:
+    def __init__(self, time: QueryArray) -> None:
         self.year = time._field("time", Text("year"))
         self.month = time._field("time", Text("month"))
         self.day = time._field("time", Text("day"))
@@ -323,10 +321,10 @@ class TimeFields:
         self.days_in_month = time._field("time", Text("days_in_month"))
 
 
-Assignment: TypeAlias = "Array | Callable[[Dataset], Array]"
+Assignment: TypeAlias = "QueryArray | Callable[[QueryDataset], QueryArray]"
 
 
-class Dataset(Lazy["Dataset"]):
+class QueryDataset(Lazy["QueryDataset"]):
     """Lazy variables on the same cells or groups. Names mean what those of `xarray.Dataset` do."""
 
     @property
@@ -335,10 +333,10 @@ class Dataset(Lazy["Dataset"]):
         return views.dataset_attributes(self._catalog, self._query)
 
     @property
-    def data_vars(self) -> dict[str, Array]:
+    def data_vars(self) -> dict[str, QueryArray]:
         return {name: self[name] for name in self}
 
-    def assign(self, **arrays: Assignment) -> Dataset:
+    def assign(self, **arrays: Assignment) -> QueryDataset:
         """Adds or replaces variables."""
         result = self
         for name, array in arrays.items():
@@ -350,19 +348,19 @@ class Dataset(Lazy["Dataset"]):
         return self._submission().compute(max_bytes)
 
     @overload
-    def __getitem__(self, key: str) -> Array: ...
+    def __getitem__(self, key: str) -> QueryArray: ...
 
     @overload
-    def __getitem__(self, key: list[str]) -> Dataset: ...
+    def __getitem__(self, key: list[str]) -> QueryDataset: ...
 
-    def __getitem__(self, key: str | list[str]) -> Array | Dataset:
+    def __getitem__(self, key: str | list[str]) -> QueryArray | QueryDataset:
         if isinstance(key, list) and key:
             return self._dataset({name: self[name] for name in key})
         if not isinstance(key, str) or key not in self:
             raise NotFound("BAD_JOB", f"There is no variable {key!r}. There are: {', '.join(self)}.")
-        return Array(self._catalog, replace(self._query, entries={key: self._query.entries[key]}))
+        return QueryArray(self._catalog, replace(self._query, entries={key: self._query.entries[key]}))
 
-    def __getattr__(self, name: str) -> Array:
+    def __getattr__(self, name: str) -> QueryArray:
         if name.startswith("_"):
             raise AttributeError(name)
         if name not in self:
@@ -380,7 +378,3 @@ class Dataset(Lazy["Dataset"]):
 
     def _ipython_key_completions_(self) -> list[str]:
         return list(self)
-
-
-def stored(catalog: Catalog, name: str) -> Dataset:
-    return Dataset(catalog, saves.labelled(catalog, name, catalog.describe(name).query()))

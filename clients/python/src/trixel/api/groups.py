@@ -14,10 +14,10 @@ import numpy as np
 from trixel.api import views
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Reductions
-from trixel.query.aggregates import Formula, aggregate
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import bad_job
 from trixel.query import joining, logic, selection
+from trixel.query.aggregates import Formula, aggregate
 from trixel.query.area import MICRO, TURN
 from trixel.query.expression import Number, Text, call, substitute
 from trixel.query.frames import CYCLES, NOLEAP_DAYS, Classes, Degrees, Grid, Reduction, Space, Stage, Trixels
@@ -211,5 +211,5 @@ def aggregated(values: Groupable[Any], keys: Keys | None, dim: Dimensions, entri
 
 
 def regridded(values: Groupable[R], target: Any, method: str) -> R:
-    space = grid(target) if isinstance(target, Reductions) else regions(target)  # type: ignore[arg-type]
+    space = grid(target) if hasattr(target, "_query") else regions(target)  # type: ignore[arg-type]
     return values._reduce(lambda x: aggregate("mean")(x, Text("weight")), None, keys=Keys(space=space, regrid=method))

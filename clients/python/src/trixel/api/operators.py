@@ -11,7 +11,6 @@ from trixel.query.logic import UFUNCS
 R = TypeVar("R", covariant=True)
 
 
-
 class Operators(ABC, Generic[R]):
     @abstractmethod
     def _apply(self, function: str, *operands: object) -> R:

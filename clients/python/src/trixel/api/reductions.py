@@ -2,16 +2,14 @@
 
 import numbers
 from abc import ABC, abstractmethod
-from collections.abc import Callable
-from typing import Generic, TypeAlias
+from typing import Generic
 
 from trixel.api.operators import R
 from trixel.errors import bad_job
 from trixel.query import logic
-from trixel.query.expression import NULL, OR_ZERO, Aggregate, Expression, Text, call, number
 from trixel.query.aggregates import METHODS, Formula, aggregate, deviation, moment, quantile
+from trixel.query.expression import OR_ZERO, Expression, call
 from trixel.query.grouping import Dimensions
-
 
 
 class Reductions(ABC, Generic[R]):

@@ -52,7 +52,9 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     np.rad2deg: lambda x: call("*", x, Number(180 / math.pi)),
     np.degrees: lambda x: call("*", x, Number(180 / math.pi)),
     np.tan: lambda x: call("/", call("sin", x), call("cos", x)),
-    np.tanh: lambda x: call("-", _ONE, call("/", _TWO, call("+", call("exp", call("least", call("*", _TWO, x), Number(99))), _ONE))),
+    np.tanh: lambda x: call(
+        "-", _ONE, call("/", _TWO, call("+", call("exp", call("least", call("*", _TWO, x), Number(99))), _ONE))
+    ),
     np.arctan: lambda x: call("atan2", x, _ONE),
     np.arcsin: lambda x: call("atan2", x, _other_leg(x)),
     np.arccos: lambda x: call("atan2", _other_leg(x), x),
@@ -93,6 +95,8 @@ def formula(step: Cellwise, arguments: list[Expression]) -> Expression | None:
         function = _OF_BOOLEANS.get(function, function)
     elif function is np.add:
         return call("+", *arguments)
-    elif function in (np.bitwise_or, np.invert) or (function is np.bitwise_and and not isinstance(arguments[1], Number)):
+    elif function in (np.bitwise_or, np.invert) or (
+        function is np.bitwise_and and not isinstance(arguments[1], Number)
+    ):
         return None
     return _FORMULAS[function](*arguments) if function in _FORMULAS else None

@@ -60,7 +60,11 @@ def _completed(placed: Placed, name: str, argument: Node, axis: int) -> Values:
         return placed.labels[name] if _is_void(argument, np.isnan(positions), axis) else np.full(shape, np.nan)
     wanted = int(offsets[0]) + rise * places
     outside = (wanted < 0) | (wanted >= len(domain))
-    if outside.any() and len(places) <= len(domain) and not (name == "time" and wanted.min() >= 0 and _is_void(argument, outside, axis)):
+    if (
+        outside.any()
+        and len(places) <= len(domain)
+        and not (name == "time" and wanted.min() >= 0 and _is_void(argument, outside, axis))
+    ):
         wanted, outside = wanted - min(wanted.min(), 0) - max(wanted.max() + 1 - len(domain), 0), outside & False
     if outside.any() and not _is_void(argument, outside, axis):
         return np.full(shape, np.nan)
@@ -142,9 +146,15 @@ def _are_alike(one: Values, other: Values) -> bool:
 def _holds(placed: Placed, driver: Driver) -> bool:
     """Whether each visit's partner is the period that holds it."""
     stamps, starts = driver.labels["time"], placed.domain["time"]
-    if placed.end is None or driver.placed.may_move or not starts[0] <= np.nanmin(stamps) <= np.nanmax(stamps) < placed.end:
+    if (
+        placed.end is None
+        or driver.placed.may_move
+        or not starts[0] <= np.nanmin(stamps) <= np.nanmax(stamps) < placed.end
+    ):
         return False
-    return _agree(placed.labels["time"], np.where(np.isnan(stamps), np.nan, starts[starts.searchsorted(stamps, "right") - 1]))
+    return _agree(
+        placed.labels["time"], np.where(np.isnan(stamps), np.nan, starts[starts.searchsorted(stamps, "right") - 1])
+    )
 
 
 def _offset(placed: Placed, driver: Driver, name: str) -> int | None:
@@ -168,6 +178,10 @@ def restaged(placed: Placed, names: Collection[str], view: View, origin: Source)
     keyed = [axis for axis in axes if shape[axis] > 1]
     keys = tuple(Key(Local(shape, np.dtype(int), graph.identity(shape)[axis]), shape[axis]) for axis in keyed)
     order = [*(axis for axis in range(len(shape)) if axis not in axes), *keyed]
-    stage = Reduced(tuple(shape[axis] for axis in order), source.dtype, (graph.whole(source),), "max", axes, keys, AS_LEVELS)
+    stage = Reduced(
+        tuple(shape[axis] for axis in order), source.dtype, (graph.whole(source),), "max", axes, keys, AS_LEVELS
+    )
     found = (positions_in(labels[dimensions[axis]], placed.labels[dimensions[axis]]) for axis in order)
-    return View(view.shape, view.dtype, stage, tuple(np.nan_to_num(each, nan=graph.UNUSED).astype(np.intp) for each in found))
+    return View(
+        view.shape, view.dtype, stage, tuple(np.nan_to_num(each, nan=graph.UNUSED).astype(np.intp) for each in found)
+    )

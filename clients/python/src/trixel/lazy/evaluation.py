@@ -16,7 +16,7 @@ from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import CoverageWarning, Refused, bad_job
 from trixel.jobs import MAX_BYTES, Submission
 from trixel.lazy import graph, in_numpy
-from trixel.lazy.graph import Cellwise, Local, Node, Reduced, Scanned, Values, View
+from trixel.lazy.graph import Cellwise, Node, Reduced, Scanned, Values, View
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import Placed, Source, positions_in, wrapped
 from trixel.query.area import MICRO
@@ -70,7 +70,9 @@ class Plan:
     If the values are wanted only by an operation that the nodes are `lacking`, even a bare selection is no answer.
     """
 
-    def __init__(self, roots: Sequence[Node], lacking: str | None = None, refused: frozenset[Node] = frozenset()) -> None:
+    def __init__(
+        self, roots: Sequence[Node], lacking: str | None = None, refused: frozenset[Node] = frozenset()
+    ) -> None:
         self.catalog = catalog_of(*roots)
         self.jobs: dict[Node, Placed] = {}
         self.views: dict[View, str | None] = {}
@@ -107,7 +109,11 @@ class Plan:
         found: dict[View, tuple[Source, tuple[Values, ...]]] = {}
         for source in dict.fromkeys(view.source for view in self.views):
             assert isinstance(source, Source)
-            own = {view: tuple(np.unique(each[each >= 0]) for each in view.index) for view in self.views if view.source is source}
+            own = {
+                view: tuple(np.unique(each[each >= 0]) for each in view.index)
+                for view in self.views
+                if view.source is source
+            }
             union = tuple(np.unique(np.concatenate(each)) for each in zip(*own.values(), strict=True))
             is_shared = math.prod(map(len, union)) <= sum(math.prod(map(len, each)) for each in own.values())
             found |= {view: (source, union if is_shared else each) for view, each in own.items()}
@@ -139,7 +145,10 @@ class Plan:
             loops = frozenset(all_levels(*entries).values())
             shared.setdefault((placed.query.frame, placed.query.kept(), loops, running), []).append(node)
         return [
-            (Query(key[0], {f"value{n}": self.jobs[each].query.entries["value"] for n, each in enumerate(nodes)}), nodes)
+            (
+                Query(key[0], {f"value{n}": self.jobs[each].query.entries["value"] for n, each in enumerate(nodes)}),
+                nodes,
+            )
             for key, nodes in shared.items()
         ]
 

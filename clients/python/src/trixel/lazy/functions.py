@@ -11,11 +11,12 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from trixel.lazy import graph, joining
-from trixel.lazy.graph import UNUSED, cast, Cellwise, Key, Local, Node, Opaque, Scanned, Values, along, take, take_along
+from trixel.lazy.graph import UNUSED, Cellwise, Key, Local, Node, Opaque, Scanned, Values, along, cast, take, take_along
 from trixel.query.aggregates import METHODS
 
 _MAX_MASKED_PARTS = 4
 _MAX_CHOICES = 200
+_MAX_WINDOW = 61
 
 
 def node_of(value: Any) -> Node:
@@ -257,7 +258,7 @@ def reduction(name: str, x: Node, axis: Any = None, *, keys: Sequence[Key] = (),
     if not is_known or x.dtype.kind not in "biuf" or not x.size or (function.startswith("arg") and len(axes) != 1):
         return NotImplemented
     if function in ("any", "all"):
-        return graph.reduced("max" if function == "any" else "min", [astype(x, bool)], axes, bool, keys)
+        return reduction("max" if function == "any" else "min", astype(x, bool), axes, keys=keys)
     if function == "sum" and (gappy := _without_zeros_for_nan(x)):
         x, skips = gappy, True
     with warnings.catch_warnings(action="ignore"):
@@ -265,12 +266,46 @@ def reduction(name: str, x: Node, axis: Any = None, *, keys: Sequence[Key] = (),
     dtype = wanted or np.asarray(sample).dtype
     if function == "median":
         function, options = "quantile", {"q": 0.5}
-    result = graph.reduced(function, [x], axes, dtype, keys, **options)
+    result = _unrolled(function, x, axes, dtype, **options) if not keys else None
+    result = result or graph.reduced(function, [x], axes, dtype, keys, **options)
     if skips or not is_ever_nan(x):
         return result
     gaps = cellwise(np.isnan, x)
     instead = graph.reduced("argmax", [gaps], axes, dtype) if function.startswith("arg") else np.nan
-    return where(graph.reduced("max", [gaps], axes, bool, keys), instead, result)
+    return where(reduction("any", gaps, axes, keys=keys), instead, result)
+
+
+def _unrolled(function: str, x: Node, axes: tuple[int, ...], dtype: Any, ddof: float = 0, **_: Any) -> Node | None:
+    """A reduction of short windows is a formula of shifted views."""
+    steps = graph.walk(x, into=lambda each: isinstance(each, Cellwise))
+    spans = [{*graph.varying(own)} for each in steps if isinstance(each, graph.View) for own in each.index]
+    lengths = [x.shape[axis] for axis in axes]
+    is_sliding = axes and all(any(axis in each and each - {*axes} for each in spans) for axis in axes)
+    if (
+        not is_sliding
+        or np.prod(lengths) > _MAX_WINDOW
+        or function not in ("count", "sum", "mean", "min", "max", "var", "std")
+    ):
+        return None
+    picks = (dict(zip(axes, each, strict=True)) for each in np.ndindex(*lengths))
+    terms = [indexed(x, tuple(pick.get(axis, slice(None)) for axis in range(len(x.shape)))) for pick in picks]
+    if function in ("min", "max"):
+        return balanced(np.fmin if function == "min" else np.fmax, terms)
+
+    def total(terms: list[Node]) -> Node:
+        known = [where(cellwise(np.isnan, each), 0, each) if is_ever_nan(each) else each for each in terms]
+        return balanced(np.add, [astype(each, float) for each in known])
+
+    count = total([cellwise(np.logical_not, cellwise(np.isnan, each)) for each in terms])
+    result = count if function == "count" else total(terms)
+    if function not in ("count", "sum"):
+        result = cellwise(np.divide, result, count)
+    if function in ("var", "std"):
+        squares = total([cellwise(np.square, cellwise(np.subtract, each, result)) for each in terms])
+        result = where(
+            cellwise(np.greater, count, ddof), cellwise(np.divide, squares, cellwise(np.subtract, count, ddof)), np.nan
+        )
+    return astype(cellwise(np.sqrt, result) if function == "std" else result, dtype)
 
 
 def quantiles(name: str, x: Node, q: Any, axis: Any = None, **options: Any) -> Any:
@@ -322,7 +357,7 @@ def generalized(function: Any, signature: str, operands: Sequence[Any], **option
     every = Opaque((), np.dtype(object), arguments, boxed, operation=graph.operation.get() or "apply_ufunc")
     shapes = [(*np.broadcast_shapes(*loops), *(sizes[name] for name in core)) for core in outputs]
     return [
-        Opaque(shape, np.dtype(dtype), (every,), partial(lambda box, place: box[()][place], place=place))
+        Opaque(shape, np.dtype(dtype), (every,), partial(lambda box, place: box[()][place], place=place), operation=every.operation)
         for place, (shape, dtype) in enumerate(zip(shapes, dtypes, strict=True))
     ]
 

@@ -61,7 +61,9 @@ def _step(node: Node, inputs: list[Values]) -> Any:
         case Cellwise():
             return node.function(*inputs)
         case Opaque():
-            return node.function(*(np.array(np.broadcast_to(*each)) for each in zip(inputs, (x.shape for x in node.inputs), strict=True)))
+            return node.function(
+                *(np.array(np.broadcast_to(*each)) for each in zip(inputs, (x.shape for x in node.inputs), strict=True))
+            )
         case Scanned(function="ffill"):
             values = np.broadcast_to(inputs[0], node.shape)
             last = np.where(np.isnan(values), 0, graph.identity(node.shape)[node.axis])
@@ -70,6 +72,9 @@ def _step(node: Node, inputs: list[Values]) -> Any:
             return getattr(np, node.function)(np.broadcast_to(inputs[0], node.shape), node.axis, node.dtype)
         case Reduced():
             with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
+                if node.function == "slope":
+                    y, x = (each - np.nanmean(each, node.axes, keepdims=True) for each in np.broadcast_arrays(*inputs))
+                    return np.nansum(x * y, node.axes) / np.nansum(x * x, node.axes)
                 return _reduced(node, np.broadcast_to(inputs[0], node.arguments[0].shape), inputs[1:])
     raise AssertionError(node)
 

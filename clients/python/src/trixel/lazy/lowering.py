@@ -6,7 +6,7 @@ no time, `lat` or `lon` are loops. Other reductions are stages, and local arrays
 
 from collections.abc import Iterator
 from dataclasses import replace
-from functools import partial, reduce
+from functools import reduce
 
 import numpy as np
 
@@ -15,9 +15,9 @@ from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
 from trixel.lazy import arithmetic, drivers, graph, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, along, varying
-from trixel.lazy.places import Placed, Source, covering, positions_in, used
+from trixel.lazy.places import Placed, Source, covering, used
 from trixel.lazy.tables import Dates, Field
-from trixel.query import aggregates, grouping, limits, logic
+from trixel.query import aggregates, grouping, limits
 from trixel.query.expression import (
     EARLIER,
     NULL,
@@ -26,7 +26,6 @@ from trixel.query.expression import (
     Level,
     Number,
     Running,
-    Text,
     all_levels,
     call,
     rewrite,
@@ -76,13 +75,15 @@ class Lowering:
             case Reduced():
                 return _Job(self, node).placed()
             case Cellwise() | Scanned():
-                return self.placed(Reduced(node.shape, node.dtype, (node,), "max", (), (), {}, operation=node.operation))
+                return self.placed(
+                    Reduced(node.shape, node.dtype, (node,), "max", (), (), {}, operation=node.operation)
+                )
         raise LackingError(node)
 
 
 class _Job:
     def __init__(self, lowering: Lowering, node: Reduced) -> None:
-        self._lowering, self._node, (argument,) = lowering, node, node.arguments
+        self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
         steps = list(graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned)))
         if lacking := next((each for each in steps if not isinstance(each, Cellwise | Scanned | View | Local)), None):
@@ -133,7 +134,10 @@ class _Job:
         origin = next(each for each in graph.walk(view) if isinstance(each, Source))
         again = drivers.restaged(self._views[view], names, view, origin)
         assert isinstance(again.source, Reduced)
-        if np.prod([key.groups for key in again.source.keys]) > _MAX_STAGE_LEVELS or self._node.options == drivers.AS_LEVELS:
+        if (
+            np.prod([key.groups for key in again.source.keys]) > _MAX_STAGE_LEVELS
+            or self._node.options == drivers.AS_LEVELS
+        ):
             raise LackingError(self._node)
         try:
             self._views[view] = self._lowering.placed(again)
@@ -142,10 +146,15 @@ class _Job:
 
     def _loop(self, axis: int) -> Level:
         """Over the labels of some view's levels, if it has one for each place."""
-        own = (each for placed in self._views.values() for name, each in placed.labels.items() if name not in placed.domain)
+        own = (
+            each for placed in self._views.values() for name, each in placed.labels.items() if name not in placed.domain
+        )
         found = next((each for each in own if varying(each) == [axis] and len(used(each)) == each.size), None)
         values = range(self._shape[axis])
-        return Level(f"axis{axis}", values if found is None or found.ravel().tolist() == [*values] else tuple(found.ravel().tolist()))
+        return Level(
+            f"axis{axis}",
+            values if found is None or found.ravel().tolist() == [*values] else tuple(found.ravel().tolist()),
+        )
 
     def _fields_of(self, name: str, labels: Values) -> list[Field]:
         shape = self._cells.source.shape
@@ -198,7 +207,9 @@ class _Job:
             if isinstance(found, Number):
                 return node.single(found.value)
             # A bare loop picks by what its numbers mean in every dataset that it is used for.
-            is_plain = not isinstance(found, Level) or (not link.join and placed.query.frame == self._driver.placed.query.frame)
+            is_plain = not isinstance(found, Level) or (
+                not link.join and placed.query.frame == self._driver.placed.query.frame
+            )
             return found if is_plain else call("+", found, _ZERO)
 
         entry = rewrite(entry, pick)
@@ -216,7 +227,9 @@ class _Job:
 
     def _scan(self, node: Scanned) -> Expression | None:
         labels = self._driver.labels.get("time", np.zeros(0)).ravel()
-        if self._shape[node.axis] > 1 and not (self._dimensions.get(node.axis) == ["time"] and (np.diff(labels) > 0).all()):
+        if self._shape[node.axis] > 1 and not (
+            self._dimensions.get(node.axis) == ["time"] and (np.diff(labels) > 0).all()
+        ):
             return None
         x = self._formula(node.arguments[0])
         is_gap = call("missing", x)
@@ -237,7 +250,11 @@ class _Job:
         keep = space[0] if len(space) == 1 and source.shape.space == MAP else None
         frame = Reduction(self._cells, "step" if "time" in kept else None, Grid(source) if space else None, keep)
         ndim = len(node.shape)
-        labels = {name: along(driver.labels[name], own, ndim) for own, axis in enumerate(node.kept) for name in self._dimensions.get(axis, [])}
+        labels = {
+            name: along(driver.labels[name], own, ndim)
+            for own, axis in enumerate(node.kept)
+            for name in self._dimensions.get(axis, [])
+        }
         placed = driver.placed._replace(labels=labels, domain={name: self._domain[name] for name in kept}, gaps=None)
         placed = placed if "time" in kept else placed._replace(end=None, may_move=False)
         if holes := [np.isnan(each) for each in labels.values() if np.isnan(each).any()]:
@@ -248,7 +265,11 @@ class _Job:
         for place, key in enumerate(node.keys):
             if frame.time is None and (found := self._in_time(frame, key)):
                 frame, name, own, edges = found
-                placed = placed if edges is None else placed._replace(domain={**placed.domain, name: edges[:-1]}, end=edges[-1])
+                placed = (
+                    placed
+                    if edges is None
+                    else placed._replace(domain={**placed.domain, name: edges[:-1]}, end=edges[-1])
+                )
                 assert isinstance(key.codes, Local)
                 is_in = (key.codes.values >= 0) & (key.codes.values < key.groups)
                 masks += [] if is_in.all() else [self._table(is_in)]
@@ -259,7 +280,9 @@ class _Job:
             labels[name] = along(own, len(node.kept) + place, ndim)
 
         x = self._formula(node.arguments[0])
-        looped = {axis: loop for axis, loop in self._loops.items() if axis in node.axes or loop.dimension in all_levels(x)}
+        looped = {
+            axis: loop for axis, loop in self._loops.items() if axis in node.axes or loop.dimension in all_levels(x)
+        }
         # Each place along a pooled axis counts, even if the values are the same at all.
         masks += [call("==", loop, loop) for loop in looped.values() if loop.dimension not in all_levels(x)]
         x = reduce(lambda value, mask: call("if", mask, value, NULL), masks, x)
@@ -285,7 +308,7 @@ class _Job:
             case "argmin" | "argmax":
                 places = self._table(graph.identity(self._shape)[self._node.axes[0]])
                 return aggregates.aggregate(f"at_{function[3:]}")(places, x)
-        return aggregates.aggregate(function)(x)
+        return aggregates.aggregate(function)(x, *map(self._formula, self._node.arguments[1:]))
 
     def _in_time(self, frame: Reduction, key: Key) -> tuple[Reduction, str, Values, Values | None] | None:
         """A job's own periods or cycle, if those are this key's groups: with the label of each, and any edges."""
@@ -303,17 +326,26 @@ class _Job:
                 return grouped, name, labels, edges
         return None
 
-    def _groupings(self, frame: Reduction, stamps: Values, codes: Values) -> Iterator[tuple[Reduction, str, Values, Values | None]]:
+    def _groupings(
+        self, frame: Reduction, stamps: Values, codes: Values
+    ) -> Iterator[tuple[Reduction, str, Values, Values | None]]:
         shape, firsts = frame.shape, np.sort(stamps[np.unique(codes, return_index=True)[1]])
         if len(np.unique(codes)) == 1 + np.count_nonzero(np.diff(codes[np.argsort(stamps)])):
             hours = int(np.median(np.diff(firsts))) // times.HOUR if len(firsts) > 1 else 0
             lengths = {"year": (365, 366), "season": (90, 92), "month": (28, 31)}
-            periods = [name for name, (low, high) in lengths.items() if len(firsts) < 4 or 0.9 * low <= hours / 24 <= high]
+            periods = [
+                name for name, (low, high) in lengths.items() if len(firsts) < 4 or 0.9 * low <= hours / 24 <= high
+            ]
             periods += [{1: "hour", 24: "day"}.get(hours, f"{hours}h")] if hours else []
             for period in periods:
                 edges = limits.period_edges(grouped := replace(frame, time=period), (), self._lowering.coverage)
                 if edges is not None and len(edges) and edges[0] <= stamps.min() and stamps.max() < edges[-1]:
-                    yield grouped, "time", edges[edges.searchsorted(stamps, "right") - 1].astype(float), edges.astype(float)
+                    yield (
+                        grouped,
+                        "time",
+                        edges[edges.searchsorted(stamps, "right") - 1].astype(float),
+                        edges.astype(float),
+                    )
         parts = Dates(stamps, shape.calendar, is_noleap=shape.is_noleap).parts
         for cycle in CYCLES.values():
             yield replace(frame, time=cycle.dimension), cycle.dimension, parts[cycle.field], None

@@ -68,7 +68,13 @@ def place_fields(name: str, microdegrees: Values) -> list[Field]:
     if name == "lat":
         cosine = Field(call("cos", call("radians", Text(name))), np.cos(np.radians(degrees)))
         sine = Field(call("sin", call("radians", Text(name))), np.sin(np.radians(degrees)))
-        return [Field(Text(name), degrees), whole, cosine, sine, Field(call("sqrt", cosine.formula), cosine.values**0.5)]
+        return [
+            Field(Text(name), degrees),
+            whole,
+            cosine,
+            sine,
+            Field(call("sqrt", cosine.formula), cosine.values**0.5),
+        ]
     eastward = Field(call("mod", whole.formula, Number(360 * MICRO)), microdegrees % (360 * MICRO))
     return [Field(Text(name), degrees), whole, eastward]
 
@@ -99,7 +105,10 @@ def _table(values: Values, known: Values, fields: Sequence[Sequence[Field]]) -> 
         return _of_one_axis(values.ravel()[used], [Field(each.formula, each.values[used]) for each in fields[axis]])
     if len(distinct) > _MAX_CHOICES or values.shape[axis] > _MAX_CHOICES:
         raise TooLargeError
-    rows = {place: _table(values.take([place], axis), known.take([place], axis), fields) for place in np.flatnonzero(is_visited)}
+    rows = {
+        place: _table(values.take([place], axis), known.take([place], axis), fields)
+        for place in np.flatnonzero(is_visited)
+    }
     found = {place: row for place, row in rows.items() if row is not None}
     choices = list(dict.fromkeys(found.values()))
     codes = np.array([choices.index(row) for row in found.values()], float)
@@ -162,7 +171,11 @@ def _in_proportion(field: Field, values: Values) -> Expression | None:
     is_rounded = isinstance(field.formula, Text) or (values == values.round()).all()
     for scale, offset in (values[largest] / keys[largest], 0), (slope, values[low] - slope * keys[low]):
         if np.allclose(keys * scale + offset, values, rtol=0 if is_rounded else 1e-15, atol=0):
-            return None if is_rounded and (keys != keys.round()).any() and field.formula.steps > 1 else _linear(field.formula, scale, offset)
+            return (
+                None
+                if is_rounded and (keys != keys.round()).any() and field.formula.steps > 1
+                else _linear(field.formula, scale, offset)
+            )
     return None
 
 

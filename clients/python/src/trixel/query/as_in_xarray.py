@@ -2,15 +2,16 @@
 
 from typing import Any, NamedTuple
 
+import cftime
 import numpy as np
 import xarray as xr
 
 from trixel import times
-from trixel.query import cycles
-from trixel.query.area import MICRO
+from trixel.query import cycles, longitudes
+from trixel.query.area import MICRO, TURN
 from trixel.query.compiler import named_entries
 from trixel.query.expression import Level, all_levels
-from trixel.query.frames import Cells, Reduction, Stage, public_name
+from trixel.query.frames import Cells, Grid, Reduction, Stage, public_name
 from trixel.query.grouping import as_reduction
 from trixel.query.limits import Coverage
 from trixel.query.model import Query
@@ -22,15 +23,36 @@ class Finish(NamedTuple):
     members: dict[str, list[float]]
     lacking: dict[str, list[str]]
     scalars: dict[str, Any]
-    skips_leap_days: bool = False
+    is_noleap: bool = False
+    # A grid's own longitudes are labelled as in its file, eastward from this one.
+    first_longitude: int | None = None
 
     def applied(self, result: xr.Dataset) -> xr.Dataset:
         result = result.sel({name: each for name, each in self.members.items() if name in result.dims})
-        if self.skips_leap_days and result.sizes["time"]:
-            result = result.isel(time=(result.time.dt.month != 2) | (result.time.dt.day != 29))
+        if self.is_noleap and result.sizes["time"]:
+            result = _in_noleap_calendar(result.isel(time=(result.time.dt.month != 2) | (result.time.dt.day != 29)))
+        if self.first_longitude is not None and "lon" in result.dims:
+            result = _labelled_from(result, self.first_longitude)
         for name, dimensions in self.lacking.items():
             result[name] = result[name].isel(dict.fromkeys(dimensions, 0), drop=True)
         return result.assign_coords({name: each for name, each in self.scalars.items() if name not in result.variables})
+
+
+def _in_noleap_calendar(result: xr.Dataset) -> xr.Dataset:
+    for name in {"time", result.time.attrs.get("bounds", result.time.encoding.get("bounds"))} & {*result.variables}:
+        millis = times.in_noleap_calendar(times.millis_of(result[name]))
+        dates = cftime.num2date(millis, "milliseconds since 1970-01-01", "noleap", has_year_zero=True)
+        result = result.assign_coords({name: (result[name].dims, dates, result[name].attrs)})
+    return result
+
+
+def _labelled_from(result: xr.Dataset, first: int) -> xr.Dataset:
+    own = (result.lon.values * MICRO).round()
+    if not (turns := (own - first) // TURN).any():
+        return result
+    if (bounds := result.lon.attrs.get("bounds")) in result.variables:
+        result[bounds] = result[bounds].copy(data=result[bounds].values - 360 * turns[:, None])
+    return result.assign_coords(lon=result.lon.copy(data=(own - turns * TURN) / MICRO)).sortby("lon")
 
 
 def finish_of(query: Query, coverage: Coverage) -> Finish:
@@ -50,7 +72,10 @@ def finish_of(query: Query, coverage: Coverage) -> Finish:
             ]
         )
     }
-    return Finish(members, lacking, _single_labels(frame), frame.has_periods and frame.shape.is_noleap)
+    shape = frame.shape
+    is_labelled = isinstance(frame.space, Grid) and shape.axes and shape.first_longitude is not None
+    first = longitudes.first_label(query.on_cells()[0], coverage) if is_labelled else None
+    return Finish(members, lacking, _single_labels(frame), shape.has_time and shape.is_noleap, first)
 
 
 def levels_of(query: Query, coverage: Coverage) -> dict[str, Level]:

@@ -1,0 +1,1 @@
+"""What users hold: xarray's own classes, with lazy values inside and the spelling of a job beside them."""

@@ -1,0 +1,146 @@
+"""Reduces groups in one step, however many they are. xarray says which group each cell is in, unless that is lazy."""
+
+from collections.abc import Hashable, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+from xarray.core.resample import Resample
+from xarray.groupers import BinGrouper, UniqueGrouper
+
+from trixel.labelled.methods import node_of, reduced_variable
+from trixel.lazy import functions, graph
+from trixel.lazy.duck import Deferred
+from trixel.lazy.graph import Key
+
+REDUCTIONS = ("count", "sum", "mean", "min", "max", "var", "std", "median", "quantile", "any", "all")
+_MAX_CLASSES = 100_000
+
+
+class Grouping(NamedTuple):
+    """`codes` gives each cell's place among the `labels`."""
+
+    labels: xr.Variable
+    codes: xr.Variable
+
+    @property
+    def name(self) -> Hashable:
+        return self.labels.dims[0]
+
+
+def of_xarray(groups: Any) -> list[Grouping]:
+    found = []
+    for each in groups.groupers:
+        name = each.codes.dims[0] if isinstance(groups, Resample) else each.name
+        found.append(Grouping(xr.Variable([name], each.full_index, each.unique_coord.attrs), each.codes.variable))
+    return found
+
+
+def of_lazy_key(x: Any, method: str, arguments: tuple[Any, ...], options: dict[str, Any]) -> Grouping | None:
+    """For one key with lazy values, by `groupby` or `groupby_bins`."""
+    key, *others = arguments or [options.get("group")]
+    options = {name: each for name, each in options.items() if name != "group"}
+    grouper: Any = UniqueGrouper()
+    if key is None and len(options) == 1:
+        (key, grouper), options = next(iter(options.items())), {}
+    key = (
+        x[key]
+        if isinstance(key, str) and key in x.coords or isinstance(x, xr.Dataset) and isinstance(key, str) and key in x
+        else key
+    )
+    if not (isinstance(key, xr.DataArray) and isinstance(key.data, Deferred)) or key.dtype.kind not in "biuf":
+        return None
+    if method == "groupby_bins":
+        names = "bins", "right", "labels", "precision", "include_lowest"
+        grouper, others, options = BinGrouper(**dict(zip(names, others, strict=False)), **options), [], {}
+    if others or options or {*key.dims} - {*x.dims}:
+        return None
+    xr.align(x, key, join="exact", copy=False)
+    name, values = key.name or "group", key.variable
+    if (
+        isinstance(grouper, BinGrouper)
+        and np.ndim(grouper.bins) == 1
+        and not isinstance(grouper.bins, pd.IntervalIndex)
+    ):
+        edges = np.asarray(grouper.bins, float)
+        sample = xr.DataArray(np.nan_to_num((edges[1:] + edges[:-1]) / 2), name=name)
+        labels = grouper.factorize(sample).full_index
+        passes = np.greater if grouper.right else np.greater_equal
+        tests = [
+            functions.cellwise(passes, node_of(values), each)
+            if np.isfinite(each)
+            else node_of(values.notnull() & (each < 0))
+            for each in edges
+        ]
+        if grouper.include_lowest and np.isfinite(edges[0]):
+            tests[0] = node_of(values >= edges[0])
+        passed = functions.balanced(np.add, [functions.astype(each, int) for each in tests])
+        return Grouping(xr.Variable([f"{name}_bins"], labels, key.attrs), xr.Variable(key.dims, Deferred(passed)) - 1)
+    if not isinstance(grouper, UniqueGrouper) or grouper.labels is not None:
+        return None
+    found = xr.Dataset(
+        {"low": (1.0 * values).min(), "high": (1.0 * values).max(), "part": ((1.0 * values) % 1).max()}
+    ).compute()
+    if found.part != 0 or found.high - found.low >= _MAX_CLASSES:
+        return None
+    low, count = int(found.low), int(found.high - found.low) + 1
+    held = np.flatnonzero(_cells_in([Grouping(xr.Variable([name], np.arange(count)), values - low)]).values)
+    return Grouping(xr.Variable([name], (held + low).astype(key.dtype), key.attrs), _numbered(values - low, held))
+
+
+def _numbered(codes: xr.Variable, held: Any) -> xr.Variable:
+    """Closes the gaps between classes."""
+    starts = np.flatnonzero(np.diff(held) > 1) + 1
+    skipped = [node_of((codes >= held[each]) * (held[each] - held[each - 1] - 1)) for each in starts]
+    return codes - xr.Variable(codes.dims, Deferred(functions.balanced(np.add, skipped))) if skipped else codes
+
+
+def _keys(groupings: list[Grouping], sizes: Mapping[Any, int]) -> dict[Hashable, Key]:
+    return {each.name: Key(node_of(each.codes.set_dims(dict(sizes))), each.labels.size) for each in groupings}
+
+
+def _cells_in(groupings: list[Grouping]) -> xr.Variable:
+    sizes = {name: length for each in groupings for name, length in each.codes.sizes.items()}
+    keys = _keys(groupings, sizes)
+    node = graph.reduced("count", [next(iter(keys.values())).codes], range(len(sizes)), int, list(keys.values()))
+    counts = xr.Variable(list(keys), Deferred(node))
+    if len(groupings) == 1 and not isinstance((codes := groupings[0].codes).data, Deferred):
+        return counts.copy(data=np.bincount(codes.values[codes.values >= 0], minlength=counts.size))
+    return counts
+
+
+def reduced(x: Any, groupings: list[Grouping], name: str, arguments: tuple[Any, ...], options: dict[str, Any]) -> Any:
+    options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
+    grouped, dim = list(dict.fromkeys(name for each in groupings for name in each.codes.dims)), options.pop("dim", None)
+    dims = grouped if dim is None else list(x.dims) if dim is ... else [dim] if isinstance(dim, str) else list(dim)
+    arrays = dict(x.data_vars) if isinstance(x, xr.Dataset) else {x.name: x}
+    if not {*grouped} <= {*dims} <= {*x.dims} or not all({*grouped} <= {*each.dims} for each in arrays.values()):
+        return NotImplemented
+    if any(each.name in x.dims and each.name not in dims for each in groupings):
+        return NotImplemented
+    has_cells, keeps = _cells_in(groupings) > 0, options.get("keep_attrs") is not False
+    coords = {key: each.variable for key, each in x.coords.items() if {*dims}.isdisjoint(each.dims)}
+    coords |= {each.name: each.labels for each in groupings}
+    if name == "quantile":
+        options["q"] = np.asarray(options["q"], float)
+        coords["quantile"] = xr.Variable(["quantile"] * options["q"].ndim, options["q"])
+    found = {}
+    for key, array in arrays.items():
+        pooled = [each for each in array.dims if each in dims]
+        own = reduced_variable(name, array.variable, pooled, _keys(groupings, array.sizes), options)
+        if own is NotImplemented:
+            return own
+        if isinstance(has_cells.data, Deferred) or not has_cells.all():
+            own = own.where(has_cells)
+        places = {dim: axis for axis, dim in enumerate(array.dims)}
+        places |= {each.name: places[each.codes.dims[0]] for each in groupings if each.codes.ndim == 1}
+        order = (
+            [*(each.name for each in groupings), ...]
+            if isinstance(x, xr.Dataset)
+            else sorted(own.dims, key=lambda dim: places.get(dim, array.ndim + (dim != "quantile")))
+        )
+        found[key] = xr.Variable((own := own.transpose(*order)).dims, own.data, array.attrs if keeps else {})
+    if isinstance(x, xr.Dataset):
+        return xr.Dataset(found, coords, x.attrs if keeps else {})
+    return xr.DataArray(found[x.name], coords, name=x.name)

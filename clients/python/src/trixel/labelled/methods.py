@@ -1,0 +1,198 @@
+"""Those of xarray's methods that hand their work to a library, which would need the cells.
+
+Each is here in numpy's steps. xarray still gives the labels. One that gives `NotImplemented` is left to xarray.
+"""
+
+from collections.abc import Callable, Hashable, Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from trixel.lazy import functions, graph
+from trixel.lazy.duck import Deferred
+from trixel.lazy.graph import Key, Node, Scanned
+from trixel.query.aggregates import METHODS
+
+
+def node_of(x: xr.DataArray | xr.Variable) -> Node:
+    return x.data.node if isinstance(x.data, Deferred) else functions.node_of(x.data)
+
+
+def _each(method: Callable[..., Any]) -> Callable[..., Any]:
+    """The method is given xarray's own lazy result and one variable, and gives that variable's values."""
+
+    def replaced(x: Any, *arguments: Any, **options: Any) -> Any:
+        result = getattr(x, method.__name__.lstrip("_"))(*arguments, **options)
+        return with_values(result, x, lambda own, old: method(own, old, *arguments, **options))
+
+    return replaced
+
+
+def with_values(result: Any, x: Any, values: Callable[[xr.DataArray, xr.DataArray], Any]) -> Any:
+    if isinstance(x, xr.Dataset):
+        return result.assign({name: with_values(result[name], x[name], values) for name in x if name in result})
+    if not isinstance(x.data, Deferred) or x.dtype.kind not in "biuf" or (found := values(result, x)) is NotImplemented:
+        return result
+    return result.copy(data=found.transpose(*result.dims).data)
+
+
+def reduced_variable(
+    name: str, x: xr.Variable, dims: list[Hashable], keys: Mapping[Hashable, Key], options: dict[str, Any]
+) -> Any:
+    """By xarray's name and options. Its dimensions are any `quantile`, those that remain, and those of the keys."""
+    options = {key: each for key, each in options.items() if key != "keep_attrs" and each is not None}
+    skips, least = options.pop("skipna", True), options.pop("min_count", 0)
+    node, axes = node_of(x), x.get_axis_num(dims)
+    function = name if name in ("count", "any", "all") or not skips else f"nan{name}"
+    reduction = functions.quantiles if name == "quantile" else functions.reduction
+    if (found := reduction(function, node, axis=axes, keys=list(keys.values()), **options)) is NotImplemented:
+        return found
+    if least and skips and node.dtype.kind == "f":
+        count = functions.reduction("count", node, axes, keys=list(keys.values()))
+        found = functions.where(functions.cellwise(np.less, count, least), np.nan, found)
+    first = ["quantile"] * np.ndim(options.get("q"))
+    return xr.Variable([*first, *(each for each in x.dims if each not in dims), *keys], Deferred(found))
+
+
+@_each
+def _quantile(result: xr.DataArray, x: xr.DataArray, q: Any, dim: Any = None, **options: Any) -> Any:
+    dims = [each for each in x.dims if each not in result.dims]
+    if not dims or options.get("method", "linear") not in METHODS:
+        return NotImplemented
+    return reduced_variable("quantile", x.variable, dims, {}, options | {"q": np.asarray(q, float)})
+
+
+def _filled(x: Any, dim: Hashable, limit: int | None, step: int) -> Any:
+    if isinstance(x, xr.Dataset):
+        return x.map(lambda each: _filled(each, dim, limit, step) if dim in each.dims else each, keep_attrs=True)
+    if x.dtype.kind != "f":
+        return x.copy() if x.dtype.kind in "biu" else NotImplemented
+    ordered = x.variable.isel({dim: slice(None, None, step)})
+
+    def forward(own: xr.Variable) -> xr.Variable:
+        node = node_of(own)
+        return xr.Variable(own.dims, Deferred(Scanned(node.shape, node.dtype, (node,), "ffill", own.dims.index(dim))))
+
+    result = forward(ordered)
+    if limit is not None:
+        places = xr.Variable([dim], np.arange(x.sizes[dim], dtype=float))
+        result = result.where(places - forward(places.where(ordered.notnull()).transpose(*x.dims)) <= limit)
+    return x.copy(data=result.isel({dim: slice(None, None, step)}).data)
+
+
+def as_numbers(labels: Any, origin: Any = None) -> Any:
+    """As xarray has them for interpolating and fitting: dates are nanoseconds, since 1970 or another origin."""
+    labels = np.asarray(labels)
+    if labels.dtype.kind == "O" and hasattr(first := labels.flat[0], "calendar"):
+        labels = (labels - (origin or first.replace(1970, 1, 1, 0, 0, 0, 0))).astype("timedelta64[us]")
+    elif labels.dtype.kind == "M":
+        labels = labels - (np.datetime64("1970") if origin is None else origin)
+    return labels / np.timedelta64(1, "ns") if labels.dtype.kind == "m" else labels.astype(float)
+
+
+@_each
+def _interp(
+    result: xr.DataArray,
+    x: xr.DataArray,
+    coords: Any = None,
+    method: str = "linear",
+    assume_sorted: bool = False,
+    kwargs: Any = None,
+    **targets: Any,
+) -> Any:
+    wanted = {name: result[name].variable for name in {**(coords or {}), **targets} if name in x.indexes}
+    own = [dim for each in wanted.values() for dim in each.dims]
+    is_apart = (
+        len({*own}) == len(own)
+        and all(each.ndim < 2 for each in wanted.values())
+        and {*own}.isdisjoint({*x.dims} - {*wanted})
+    )
+    if method != "linear" or kwargs or x.ndim < 2 or not is_apart or any(x.sizes[name] < 2 for name in wanted):
+        return NotImplemented
+    if {*x.dims} & {**(coords or {}), **targets}.keys() != {*wanted} or not all(
+        x.indexes[name].is_unique for name in wanted
+    ):
+        return NotImplemented
+    values = x.variable
+    for name, target in wanted.items():
+        order = np.argsort(x[name].values)
+        known, at = (as_numbers(each, x[name].values[order[0]]) for each in (x[name].values[order], target.values))
+        upper = known.searchsorted(at).clip(1, len(known) - 1)
+        share = np.where(
+            (known[0] <= at) & (at <= known[-1]), (at - known[upper - 1]) / (known[upper] - known[upper - 1]), np.nan
+        )
+        low, high = (values.isel({name: xr.Variable(target.dims, order[each])}) for each in (upper - 1, upper))
+        values = low + (high - low) * xr.Variable(target.dims, share)
+    return values
+
+
+def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **options: Any) -> Any:
+    arrays = dict(x.data_vars) if isinstance(x, xr.Dataset) else {None: x}
+    if (
+        deg != 1
+        or skipna is False
+        or options
+        or dim not in x.indexes
+        or any(dim not in each.dims for each in arrays.values())
+    ):
+        return NotImplemented
+    labels, found = xr.Variable([dim], as_numbers(x[dim].values)), {}
+    for name, array in arrays.items():
+        y = array.variable.astype(float)
+        at = labels.where(y.notnull()).transpose(*y.dims)
+        node = graph.reduced("slope", [node_of(y), node_of(at)], [y.get_axis_num(dim)], float)
+        slope = xr.Variable([each for each in y.dims if each != dim], Deferred(node))
+        both = xr.Variable.concat([slope, y.mean(dim) - slope * at.mean(dim)], "degree")
+        found[f"{name}_polyfit_coefficients" if name else "polyfit_coefficients"] = both
+    coords = {name: each for name, each in x.coords.items() if name in x.dims and name != dim}
+    return xr.Dataset(found, coords | {"degree": [1, 0]}, x.attrs)
+
+
+def _where(x: Any, cond: Any, *others: Any, drop: bool = False, **options: Any) -> Any:
+    if not (drop and isinstance(cond, xr.DataArray)):
+        return NotImplemented
+    x, cond = xr.align(x, cond)
+    kept = {dim: cond.any([each for each in cond.dims if each != dim]).values for dim in cond.dims}
+    return x.isel(kept, missing_dims="ignore").where(cond.isel(kept), *others, **options)
+
+
+def coarsened(result: Any, coarsen: Any, name: str, options: dict[str, Any]) -> Any:
+    def values(_: xr.DataArray, x: xr.DataArray) -> Any:
+        keys = {}
+        for dim, width in ((dim, width) for dim, width in coarsen.windows.items() if dim in x.dims):
+            count, length = result.sizes[dim], x.sizes[dim]
+            is_right = (coarsen.side[dim] if isinstance(coarsen.side, Mapping) else coarsen.side) == "right"
+            codes = (np.arange(length) + is_right * (count * width - length)) // width
+            keys[dim] = Key(graph.local(graph.along(codes, x.dims.index(dim), x.ndim)), count)
+            if count * width > length and (x.dtype.kind != "f" or options.get("skipna") is False):
+                return NotImplemented
+        return reduced_variable(name, x.variable, list(keys), keys, options) if keys else NotImplemented
+
+    return with_values(result, coarsen.obj, values)
+
+
+def rolled(result: Any, rolling: Any, name: str) -> Any:
+    """Says outright where a window is too short. A job need then not visit steps past the end of its data."""
+
+    def values(own: xr.DataArray, x: xr.DataArray) -> Any:
+        if own.dtype.kind != "f" or {*rolling.dim} - {*x.dims}:
+            return NotImplemented
+        count = xr.Variable((), 1)
+        for dim, width, is_centred in zip(rolling.dim, rolling.window, rolling.center, strict=True):
+            last = np.arange(x.sizes[dim]) + is_centred * ((width - 1) // 2)
+            count = count * xr.Variable([dim], last.clip(max=x.sizes[dim] - 1) - (last - width + 1).clip(0) + 1)
+        return own.variable.where(count >= rolling.min_periods) if len(rolling.dim) == 1 else NotImplemented
+
+    return with_values(result, rolling.obj, values)
+
+
+BY_NAME: dict[str, Callable[..., Any]] = {
+    "quantile": _quantile,
+    "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
+    "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
+    "interp": _interp,
+    "polyfit": _polyfit,
+    "where": _where,
+    "chunk": lambda x, *_, **__: x.copy(deep=False),
+}
