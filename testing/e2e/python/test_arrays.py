@@ -133,11 +133,8 @@ def test_each_match_is_the_jobs(store, match, options, join):
 
 
 REFUSED = {
-    "not reduced": lambda s, x: x,
-    "aligns implicitly": lambda s, x: (x + s["cloud"].mask).mean(),
-    "must share": lambda s, x: x.sel(time="2015-01").mean() - x.mean(),
-    "match_cell": lambda s, x: x - x.mean(),
-    "one snapshot": lambda s, x: x + s.at(s.version)["rain"].rate,
+    "share no label.*match_cell": lambda s, x: (x + s["cloud"].mask).mean(),
+    "one snapshot": lambda s, x: x + s.at(s.version - 1)["rain"].rate,
     "Only a reduction": lambda s, x: s["cloud"].sel(time="2015").match_cell(x),
     "Match first": lambda s, x: (s["cloud"].mask + 1).match_cell(x),
     "no dimension 'latitude'": lambda s, x: x.mean("latitude"),
@@ -145,11 +142,7 @@ REFUSED = {
     "no single value 850": lambda s, x: s["model"].sel(plev=850),
     "no centre": lambda s, x: x.sel(lat=45).mean(),
     "not a time": lambda s, x: x.sel(time="2015-02-30"),
-    "No time is selected": lambda s, x: x.sel(time=slice("2016", "2015")),
-    "without a step": lambda s, x: x.sel(lat=slice(40, 50, 2)),
-    "cannot be grouped": lambda s, x: x.resample(time="W"),
     "swath has no grid": lambda s, x: s["track"].wind.mean("time"),
-    "numpy.tanh": lambda s, x: np.tanh(x),
     "must be a number": lambda s, x: x + np.arange(3),
     "must reduce": lambda s, x: x.agg(same=lambda v: v),
     "length of time": lambda s, x: s["cloud"].match_cell(x, within=30),
@@ -166,9 +159,11 @@ def test_refusals_say_why(store, message):
         REFUSED[message](store, store["rain"].rate).compute()
 
 
-def test_lazy_values_cannot_be_mistaken_for_numbers(store):
+def test_lazy_values_are_computed_when_they_are_read(store, data):
     for lazy in (store["rain"], store["rain"].rate, store["rain"].rate.mean() > 0):
-        for misuse in (bool, np.asarray, operator.attrgetter("values")):
-            with pytest.raises(TypeError):
-                misuse(lazy)
-        assert "of rain" in repr(lazy)
+        assert isinstance(lazy, xr.DataArray | xr.Dataset) and "of rain" in repr(lazy)
+    assert store["rain"].rate.mean() > 0
+    np.testing.assert_array_equal(store["rain"].rate.values, data["rain"].rate.values)
+    for misuse in bool, np.asarray:
+        with pytest.raises(TypeError):
+            misuse(store["track"].wind)

@@ -195,8 +195,6 @@ def test_longitudes_keep_their_labels_from_memory_and_from_a_file(store, cluster
 @pytest.mark.parametrize(
     ("formula", "message"),
     [
-        ("x.where(x.lon > 190).count()", "x.lon % 360"),
-        ("x.where(x.lon.isin([350])).count()", "x.lon % 360"),
         ("x.where(~x).count()", "needs conditions"),
         ("x.where(x | (x > 1)).count()", "needs conditions"),
         ("(x.sel(lat=40).groupby('time.month') - x.groupby('time.month').mean()).count()", "differ along 'lat'"),
@@ -236,8 +234,6 @@ def test_a_noleap_year_has_365_days(store):
         "x.sel(time='2004-03-02').max('lat')",
     ):
         wanted = value_of(formula, plain.v)
-        if "time" in wanted.dims:
-            wanted["time"] = pd.to_datetime(wanted.time.dt.strftime("%Y-%m-%d").values)
         assert_same(value_of(formula, store["noleap"].v).compute(), wanted)
 
 

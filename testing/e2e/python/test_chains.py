@@ -29,8 +29,6 @@ def data():
 
 
 def as_results_are(dataset):
-    if np.ptp(dataset.lon.values) >= 300:
-        dataset = dataset.assign_coords(lon=(dataset.lon + 180) % 360 - 180)
     return dataset.sortby(["lat", "lon"])
 
 

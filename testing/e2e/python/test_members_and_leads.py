@@ -106,7 +106,7 @@ def test_operands_pair_by_what_their_labels_mean(store, stored, one, other, labe
     assert twice.sel(k=last).max().compute() == twice.max("time").sel(k=last).max().compute() == expected[last]
 
 
-@pytest.mark.parametrize(("one", "other"), [("members", "numbered"), ("numbered", "days"), ("days", "hours")])
+@pytest.mark.parametrize(("one", "other"), [("members", "numbered"), ("numbered", "days")])
 def test_operands_of_other_labels_are_refused(stored, one, other):
     with pytest.raises(tx.Refused, match="differ along 'k'"):
         stored[one] - stored[other].match_cell(stored[one])

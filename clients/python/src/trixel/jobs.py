@@ -2,9 +2,12 @@
 
 import json
 import os
+import sys
+import traceback
 import warnings
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, Final, Literal
 
@@ -92,8 +95,10 @@ class _Result:
 
 
 def _warn(report: dict[str, Any]) -> None:
+    callers = (frame.f_globals.get("__package__") or "" for frame, _ in traceback.walk_stack(sys._getframe()))
+    level = 1 + sum(1 for _ in takewhile(lambda package: package.partition(".")[0] == "trixel", callers))
     for message in report["warnings"]:
-        warnings.warn(message, CoverageWarning, stacklevel=5)
+        warnings.warn(message, CoverageWarning, stacklevel=level)
 
 
 class Job:

@@ -96,7 +96,7 @@ def summary(kind: str, catalog: Catalog, query: Query) -> Summary:
     attributes = variable_attributes(catalog, query)
     sections = {
         "Variables": {
-            name: _described(attributes[name]) or formulas.write(entry) for name, entry in query.entries.items()
+            name: described(attributes[name]) or formulas.write(entry) for name, entry in query.entries.items()
         },
         "Selection": _selection(cells) if cells else {},
         "Groups": _groups(frame) if isinstance(frame, Reduction) else {},
@@ -137,7 +137,7 @@ def _variable_name(_: Source, content: str | Expression) -> str:
     return content if isinstance(content, str) else "value"
 
 
-def _described(attributes: dict[str, Any]) -> str:
+def described(attributes: dict[str, Any]) -> str:
     codes = np.atleast_1d(attributes.get("flag_values", attributes.get("flag_masks", []))).tolist()
     meanings = str(attributes.get("flag_meanings", "")).split()
     flags = [f"{code} = {meaning}" for code, meaning in zip(codes, meanings, strict=False)] or meanings

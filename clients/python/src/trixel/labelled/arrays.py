@@ -13,25 +13,24 @@ import os
 from abc import ABCMeta
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from functools import cache, partial, wraps
 from pathlib import Path
-from typing import Any, NamedTuple, Never, cast
+from typing import Any, Never, cast
 
 import numpy as np
 import xarray as xr
-from xarray.computation.rolling import Coarsen, Rolling
-from xarray.computation.weighted import Weighted
-from xarray.core.groupby import GroupBy as PlainGroupBy
 
 from trixel.api import groups as job_groups
-from trixel.api.arrays import Lazy, QueryArray, QueryDataset, TimeFields
+from trixel.api.arrays import Lazy, QueryDataset, TimeFields
 from trixel.catalog import Catalog
 from trixel.errors import Error, Refused, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job
-from trixel.labelled import groups, methods, rows, running, sources
-from trixel.lazy.duck import Deferred
+from trixel.labelled import groups, in_xarray, rows, running, sources, spellings
+from trixel.labelled.in_xarray import loaded, mapped
+from trixel.labelled.spellings import Spelling
 from trixel.query import joining
-from trixel.query.frames import MAP, Cells, Stored
+from trixel.query.frames import MAP, Cells, Space, Stored
 from trixel.query.model import Query
 
 _BINARY = "add sub mul truediv floordiv pow mod and or xor".split()
@@ -42,35 +41,12 @@ _OWN = "bits agg regrid slope cov corr".split() + [name for name in dir(Lazy) if
 _IN_PLACE = "load load_async update close set_close persist pipe".split()
 
 
-class _Spelling(NamedTuple):
-    """A job, and what the values and labels were that it gives. Whatever changes those in place ends it."""
-
-    job: Lazy[Any]
-    state: list[Any]
-
-
-def _state(x: Any) -> list[Any]:
-    arrays = x.data_vars.variables if isinstance(x, xr.Dataset) else {x.name: x.variable}
-    values = [
-        (name, each.dims, each._data.node if isinstance(each._data, Deferred) else each.values.tobytes())
-        for name, each in arrays.items()
-    ]
-    return [values, dict(x.indexes)]
-
-
-def _is_as(x: Any, state: list[Any]) -> bool:
-    values, indexes = _state(x)
-    return bool(values == state[0] and indexes.keys() == state[1].keys()) and all(
-        each.equals(state[1][name]) for name, each in indexes.items()
-    )
-
-
 def _job(x: Any) -> Any:
     """None if it has no spelling of a job's own."""
     if isinstance(x, Unshaped | GroupBy):
         return x._job
     spelling = getattr(x, "_spelling", None) if isinstance(x, _Shaped) else None
-    return spelling.job if spelling and _is_as(x, spelling.state) else None
+    return spelling.job if spelling and spelling.holds_for(x) else None
 
 
 def _bare(x: Any) -> Any:
@@ -92,14 +68,11 @@ def _shaped(plain: Any, job: Any = None) -> Any:
         return tuple(map(_shaped, plain))
     if not isinstance(plain, xr.DataArray | xr.Dataset):
         return plain
-    kinds = {each.dtype.kind for each in (plain.data_vars.values() if isinstance(plain, xr.Dataset) else [plain])}
-    is_alike = isinstance(job, QueryDataset if isinstance(plain, xr.Dataset) else QueryArray)
-    if not (is_alike and {*job.dims} == {*plain.dims} and (kinds <= {*"biuf"} or job._is_time())):
-        job = None
+    job = job if spellings.fits(job, plain) else None
     if job is None and not sources.nodes_in(plain):
         return plain
     result = _as(Dataset if isinstance(plain, xr.Dataset) else Array, plain)
-    object.__setattr__(result, "_spelling", None if job is None else _Spelling(job, _state(result)))
+    object.__setattr__(result, "_spelling", None if job is None else Spelling.of(result, job))
     return result
 
 
@@ -117,163 +90,76 @@ def _of_job(job: Any, operands: Sequence[Any]) -> Any:
     return (UnshapedDataset if isinstance(job, QueryDataset) else UnshapedArray)(job)
 
 
-def _mapped(change: Callable[[Any], Any], value: Any) -> Any:
-    if type(value) is dict:
-        return {name: _mapped(change, each) for name, each in value.items()}
-    return type(value)(_mapped(change, each) for each in value) if type(value) in (list, tuple) else change(value)
-
-
 def _spelled(x: Any, *, at_any_cost: bool = False) -> Any:
+    """An operand, as a job's spelling takes it."""
     if (job := _job(x)) is not None:
         return job
+    if isinstance(x, job_groups.By):
+        return replace(x, array=_spelled(x.array, at_any_cost=True))
     is_labelled = isinstance(x, xr.DataArray | xr.Dataset)
     if is_labelled and sources.nodes_in(x) and at_any_cost:
         return running.as_job(x)
     if isinstance(x, GroupBy) or (is_labelled and (x.dims or isinstance(x, xr.Dataset) or sources.nodes_in(x))):
-        raise bad_job("An operand must be a number or values of the store. Ingest arrays first, or call compute().")
-    return x
+        raise _UnspelledError("BAD_JOB", "This needs numbers, or values of the store. Ingest other arrays first.")
+    return _bare(x)
+
+
+class _UnspelledError(Refused):
+    pass
 
 
 def _unspelled(name: str, x: Any) -> Any:
-    return x._fetched(name) if isinstance(x, Unshaped) else x._plain if isinstance(x, GroupBy) else _bare(x)
+    """An operand, as xarray takes it."""
+    return x._fetched(name) if isinstance(x, Unshaped) else x._plain() if isinstance(x, GroupBy) else _bare(x)
 
 
 def _step(
     name: str,
     take: Callable[..., Any],
-    arguments: tuple[Any, ...],
+    arguments: Sequence[Any],
     options: dict[str, Any],
-    in_xarray: Callable[..., Any] | None = None,
+    take_on_job: Callable[..., Any] | None = None,
 ) -> Any:
     operands: list[Any] = []
-    _mapped(operands.append, [arguments, options])
-    is_own = (
-        name in _OWN
-        or "weights" in options
-        and name == "mean"
-        or any(isinstance(each, job_groups.Key.__args__[:-1]) for each in operands)
-    )  # type: ignore[attr-defined]
+    mapped(operands.append, [arguments, options])
+    has_own_keys = any(isinstance(each, Space | job_groups.By) for each in operands)
+    is_own = name in _OWN or (name == "mean" and "weights" in options) or has_own_keys
     job = refusal = None
     try:
-        job = take(
-            *_mapped(partial(_spelled, at_any_cost=is_own), arguments),
-            **_mapped(partial(_spelled, at_any_cost=is_own), options),
-        )
-    except Refused as error:
-        if is_own or error.code not in ("BAD_JOB", "BAD_ARGUMENT", "LIMIT_EXCEEDED"):
+        if is_own or any(_job(each) is not None for each in operands):
+            own_arguments, own_options = mapped(partial(_spelled, at_any_cost=is_own), [arguments, options])
+            job = (take_on_job or take)(*own_arguments, **own_options)
+    except (Refused, TypeError, AttributeError) as error:
+        if is_own or getattr(error, "code", "BAD_JOB") not in ("BAD_JOB", "BAD_ARGUMENT", "LIMIT_EXCEEDED"):
             raise
-        refusal = error
-    except (TypeError, AttributeError):
-        if is_own:
-            raise
-    is_unshaped = any(
-        isinstance(each, Unshaped) or (isinstance(each, GroupBy) and each._plain is None) for each in operands
-    )
-    if job is not None and (is_own or is_unshaped):
+        refusal = error if type(error) is Refused else None
+    unshaped = [x for x in operands if isinstance(x, Unshaped) or (isinstance(x, GroupBy) and x._grouped is None)]
+    if job is not None and (is_own or unshaped):
         return _of_job(job, operands)
-    if is_unshaped and any(
-        isinstance(each, GroupBy | np.ndarray) or (isinstance(each, Unshaped) and each._query.pooling)
-        for each in operands[: len(arguments)]
-    ):
-        raise refusal or bad_job(f"The nodes cannot compute {name} of these values. Call compute() first.")
+    if any(isinstance(each, GroupBy) or each._query.pooling for each in unshaped):
+        raise refusal or bad_job(f"The nodes cannot compute {name} of these groups. Reduce them first.")
     try:
         with running.named(name):
-            plain = _in_xarray(in_xarray or take, name, arguments, options, job)
-    except (TypeError, ValueError, KeyError, IndexError, OverflowError) as error:
+            plain_arguments, plain_options = mapped(partial(_unspelled, name), [arguments, options])
+            plain = in_xarray.taken(name, take, plain_arguments, plain_options, job)
+    except (Refused, *in_xarray.ERRORS) as error:
         if job is not None:
             return _of_job(job, operands)
-        raise _as_refusal(error, refusal) from None
-    except Refused as error:
-        if refusal and is_unshaped:
-            raise Refused(refusal.code, f"{refusal.message} {error.message}") from None
-        raise
-    if isinstance(plain, PlainGroupBy | groups.Grouping | Rolling | Coarsen | Weighted):
-        return _grouped(plain, job, name, arguments, options)
+        raise in_xarray.as_refusal(error, refusal).with_traceback(error.__traceback__) from None
+    if isinstance(plain, in_xarray.GROUPS):
+        if job is not None and sources.may_move(arguments[0]):
+            return GroupBy(None, job, arguments[0])
+        values, *keys = plain_arguments
+        # Anything but a reduction needs a lazy key's values.
+        again = cache(lambda: take(values, *mapped(loaded, keys), **mapped(loaded, plain_options)))
+        own = arguments[0] if isinstance(arguments[0], _Shaped) else values
+        return GroupBy(plain, job, own, again if isinstance(plain, groups.Grouping) else None)
+    if spellings.pairs_levels_otherwise(job, plain):
+        return _of_job(job, operands)
     if job is None and isinstance(first := arguments[0], _Shaped) and type(plain) is type(_bare(first)):
-        if (own := _job(first)) is not None and _is_as(plain, first._spelling.state):
-            job = own
+        # A copy, or new attributes.
+        job = first._spelling.job if _job(first) is not None and first._spelling.holds_for(plain) else None
     return _shaped(plain, job)
-
-
-def _in_xarray(
-    take: Callable[..., Any], name: str, arguments: tuple[Any, ...], options: dict[str, Any], job: Any
-) -> Any:
-    arguments, options = _mapped(partial(_unspelled, name), [arguments, options])
-    if name == "sel" and job is not None:
-        parent, labels = sources.with_jobs_selection(arguments[0], dict(*arguments[1:], **options), job)
-        return parent.sel(labels)
-    if name in ("groupby", "groupby_bins") and (
-        grouping := groups.of_lazy_key(arguments[0], name, arguments[1:], options)
-    ):
-        return grouping
-    if (
-        name in methods.BY_NAME
-        and isinstance(arguments[0], xr.DataArray | xr.Dataset)
-        and sources.nodes_in(arguments[0])
-    ):
-        if (result := methods.BY_NAME[name](*arguments, **options)) is not NotImplemented:
-            return result
-    # xarray cannot do some things with chunked arrays. Keys and indexers are computed first, and then all.
-    for first in (len(arguments) + 1, 1, 0):
-        try:
-            result = take(
-                *arguments[:first],
-                *_mapped(_loaded, arguments[first:]),
-                **(options if first > len(arguments) else _mapped(_loaded, options)),
-            )
-            _check_overlap(result, arguments)
-            return result
-        except (TypeError, ValueError, KeyError, NotImplementedError) as error:
-            if (
-                isinstance(error, Error)
-                or not first
-                or not any(each in str(error).lower() for each in ("chunk", "dask"))
-            ):
-                raise
-    raise AssertionError
-
-
-def _loaded(x: Any) -> Any:
-    if isinstance(x, xr.Dataset):
-        return x.map(_loaded, keep_attrs=True)
-    return x.copy(data=x.values) if isinstance(x, xr.DataArray) and isinstance(x.data, Deferred) else x
-
-
-def _check_overlap(result: Any, operands: Sequence[Any]) -> None:
-    grids = [each for each in operands if isinstance(each, xr.DataArray | xr.Dataset)]
-    for name in ("time", *MAP) if isinstance(result, xr.DataArray | xr.Dataset) else ():
-        lengths = [each.sizes[name] for each in grids if name in each.indexes]
-        if result.sizes.get(name) == 0 and len(lengths) > 1 and all(lengths):
-            raise bad_job(
-                f"The operands share no label of '{name}', and only equal labels align. Put one on the other's cells,"
-                " as in b.match_cell(a, within='1h') or b.regrid(a, 'bilinear')."
-            )
-
-
-@cache
-def _refusal_like(kind: type[Exception]) -> type[Refused]:
-    return type("Refused", (Refused, kind), {"__module__": Refused.__module__})
-
-
-def _as_refusal(error: Exception, refusal: Refused | None) -> Exception:
-    """Whoever catches xarray's kind of error, or this package's, catches it."""
-    if isinstance(error, Error) or refusal is None:
-        return error
-    kind = next(
-        each for each in (TypeError, KeyError, IndexError, OverflowError, ValueError) if isinstance(error, each)
-    )
-    return _refusal_like(kind)(refusal.code, f"{refusal.message} xarray says: {error}")
-
-
-def _grouped(plain: Any, job: Any, name: str, arguments: tuple[Any, ...], options: dict[str, Any]) -> GroupBy:
-    values = arguments[0]._fetched(name) if isinstance(arguments[0], Unshaped) else arguments[0]
-    if job is not None and sources.may_move(values):
-        return GroupBy(None, job, values)
-    if not isinstance(plain, groups.Grouping):
-        return GroupBy(plain, job, values)
-    # Anything but a reduction needs the key's values.
-    again = cache(lambda: getattr(_bare(values), name)(*_mapped(lambda x: _loaded(_bare(x)), arguments[1:]), **options))
-    return GroupBy(again, None, values, plain)
 
 
 def _method(name: str) -> Callable[..., Any]:
@@ -282,10 +168,15 @@ def _method(name: str) -> Callable[..., Any]:
             if name == "assign" and len(options) > 1 and any(map(callable, options.values())):
                 first, *others = options.items()
                 return self.assign(*arguments, **dict([first])).assign(**dict(others))
-            arguments, options = _mapped(lambda each: each(self) if callable(each) else each, [arguments, options])
+            arguments, options = mapped(lambda each: each(self) if callable(each) else each, [arguments, options])
         if name == "agg":
             options = {key: partial(_entry, each) if callable(each) else each for key, each in options.items()}
-        return _step(name, partial(_called, name), (self, *arguments), options, partial(_called, name))
+
+        def selected(job: Any, indexers: Any = None, **labels: Any) -> Any:
+            return job.sel(spellings.for_rising_axes(self, {**(indexers or {}), **labels}))
+
+        on_job = selected if name == "sel" and isinstance(self, _Shaped) else None
+        return _step(name, partial(_called, name), (self, *arguments), options, on_job)
 
     return method
 
@@ -351,16 +242,12 @@ class _Values(_Operators):
         return self._result().download(path)
 
 
-def _is_stored(job: Lazy[Any]) -> bool:
-    return isinstance(frame := job._query.frame, Cells) and isinstance(frame.source, Stored)
-
-
 class _Shaped(_Values):
     __slots__ = ()
-    _spelling: _Spelling | None
+    _spelling: Any
 
-    def _reduction(self) -> Lazy[Any] | None:
-        return job if (job := _job(self)) is not None and not _is_stored(job) else None
+    def _reduction(self) -> Any:
+        return job if (job := _job(self)) is not None and not spellings.is_of_stored_cells(job) else None
 
     def _result(self) -> Lazy[Any]:
         return job if (job := self._reduction()) is not None else running.as_job(self)
@@ -368,26 +255,20 @@ class _Shaped(_Values):
     def compute(self, *, max_bytes: int = MAX_BYTES, **_: Any) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
         plain = _bare(self)
-        if (job := self._reduction()) is None or not sources.nodes_in(plain):
+        if (job := self._reduction()) is None or not (sources.nodes_in(plain) or spellings.reads_variables(job)):
             return running.computed(plain, max_bytes)
-        result = job.compute(max_bytes=max_bytes)  # type: ignore[attr-defined]
-        result = result.assign_coords(
-            {name: each.variable for name, each in plain.coords.items() if not each.dims and name not in result.coords}
-        )
-        if isinstance(plain, xr.DataArray):
-            return _typed(result, plain)
-        return result.assign({name: _typed(result[name], plain[name]) for name in result if name in plain})
+        return spellings.finished(job.compute(max_bytes=max_bytes), plain)
 
     def explain(self) -> dict[str, Any]:
         """Estimates the jobs' tiles, cells and bytes without running them, and says which part runs where."""
         if (job := self._reduction()) is None:
             return running.explained(_bare(self))
-        return _explained(job)
+        return job.explain()
 
     def open(self) -> xr.Dataset:
         """The result as a lazy dataset, whose chunks are computed and fetched as they are read."""
         if (job := self._reduction()) is not None:
-            return job.open()
+            return spellings.finished(job.open(), self)
         plain = _bare(self)
         return cast(
             xr.Dataset, plain if isinstance(plain, xr.Dataset) else plain.to_dataset(name=plain.name or "value")
@@ -396,10 +277,10 @@ class _Shaped(_Values):
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):
             raise AttributeError(name)
-        if name in ("time", *MAP) and (job := _job(self)) is not None:
-            partner = joining.partner_of(job._query, name)
-            if partner and partner.join:
-                return UnshapedArray(getattr(job, name))
+        if name in ("time", *MAP) and (job := _job(self)) is not None and joining.partner_of(job._query, name):
+            return UnshapedArray(getattr(job, name))
+        if name in self.coords:
+            return self[name]
         return super().__getattr__(name)  # type: ignore[misc]
 
     def __getitem__(self, key: Any) -> Any:
@@ -418,16 +299,6 @@ class _Shaped(_Values):
             if job is not None and key in ("time", *MAP) and not joining.partner_of(job._query, key):
                 return _shaped(found, getattr(job, key))
         return _shaped(found)
-
-
-def _explained(job: Lazy[Any]) -> dict[str, Any]:
-    submission = job._submission()
-    return submission.explain() | {"on_nodes": [submission.job], "on_client": {"operations": [], "cell_bytes": 0}}
-
-
-def _typed(result: xr.DataArray, like: xr.DataArray) -> xr.DataArray:
-    is_whole = like.dtype.kind in "biu" and not np.isnan(result.values).any()
-    return result.astype(like.dtype, keep_attrs=True) if is_whole else result
 
 
 class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):  # type: ignore[misc]
@@ -471,7 +342,7 @@ class Unshaped(_Values):
     def _fetched(self, lacking: str | None, max_bytes: int = MAX_BYTES) -> Any:
         return (
             rows.fetched(self._job, lacking, max_bytes)
-            if _is_stored(self._job)
+            if spellings.is_of_stored_cells(self._job)
             else self._job.compute(max_bytes=max_bytes)
         )
 
@@ -480,7 +351,7 @@ class Unshaped(_Values):
         return self._fetched(None, max_bytes)
 
     def explain(self) -> dict[str, Any]:
-        return _explained(self._job)
+        return self._job.explain()
 
     def open(self) -> xr.Dataset:
         return cast(xr.Dataset, self._job.open())
@@ -544,56 +415,53 @@ class UnshapedDataset(Unshaped):
 class GroupBy(_Operators):
     """Groups, windows or weights, to be reduced. It has the names of xarray's own such object."""
 
-    def __init__(self, plain: Any, job: Any, values: Any = None, grouping: groups.Grouping | None = None) -> None:
-        self._given, self._job, self._values, self._grouping = plain, job, values, grouping
-
-    @property
-    def _plain(self) -> Any:
-        return self._given() if self._grouping else self._given
+    def __init__(self, grouped: Any, job: Any, values: Any = None, plain: Callable[[], Any] | None = None) -> None:
+        self._grouped, self._job, self._values, self._plain = grouped, job, values, plain or (lambda: grouped)
 
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):
             raise AttributeError(name)
-        if name in groups.REDUCTIONS and self._given is not None:
+        if name in groups.REDUCTIONS and self._grouped is not None:
             return partial(self._reduced, name)
-        if name in _OWN or (self._given is None and hasattr(self._job, name)):
+        if name in _OWN or (self._grouped is None and hasattr(self._job, name)):
             return partial(_method(name), self)
-        if self._given is None:
-            raise _refusal_like(AttributeError)(
-                "BAD_JOB", f"These groups have no {name}. Reduce them, as with mean or agg."
-            )
-        return partial(_method(name), self) if callable(found := getattr(self._plain, name)) else found
+        if self._grouped is None or not hasattr(self._plain(), name):
+            message = f"These groups have no {name}. Reduce them, as with mean or agg."
+            raise in_xarray.refusal_like(AttributeError)("BAD_JOB", message)
+        return partial(_method(name), self) if callable(found := getattr(self._plain(), name)) else found
 
     def _reduced(self, name: str, *arguments: Any, **options: Any) -> Any:
         if "weights" in options:
             return _method(name)(self, *arguments, **options)
-        job = None
-        with suppress(Refused, TypeError, AttributeError):
+        job = refusal = None
+        try:
             job = _called(name, self._job, *arguments, **options)
-        with running.named(name), xr.set_options(use_numbagg=False, use_bottleneck=False, use_flox=False):
-            result, values = NotImplemented, _bare(self._values)
-            if (self._grouping or isinstance(self._given, PlainGroupBy)) and sources.nodes_in(values):
-                groupings = [self._grouping] if self._grouping else groups.of_xarray(self._given)
-                result = groups.reduced(values, groupings, name, arguments, options)
-            if result is NotImplemented:
-                result = _called(name, self._plain, *arguments, **options)
-            if isinstance(self._given, Coarsen) and not arguments:
-                result = methods.coarsened(result, self._given, name, options)
-            elif isinstance(self._given, Rolling):
-                result = methods.rolled(result, self._given, name)
-        return _shaped(result, job)
+        except (Refused, TypeError, AttributeError) as error:
+            refusal = error if isinstance(error, Refused) else None
+        try:
+            with running.named(self._operation(name)):
+                plain = in_xarray.reduced(_bare(self._values), self._grouped, self._plain, name, arguments, options)
+        except in_xarray.ERRORS as error:
+            if job is None:
+                raise in_xarray.as_refusal(error, refusal).with_traceback(error.__traceback__) from None
+            return _of_job(job, ())
+        return _shaped(plain, job)
+
+    def _operation(self, reduction: str) -> str:
+        kind = type(self._grouped).__name__.removeprefix("DataArray").removeprefix("Dataset")
+        return f"{kind.lower().replace('grouping', 'groupby')}(...).{reduction}"
 
     def __iter__(self) -> Iterator[Any]:
-        return map(_shaped, self._plain)
+        return map(_shaped, self._plain())
 
     def __getitem__(self, key: Any) -> Any:
-        return _shaped(self._plain[key])
+        return _shaped(self._plain()[key])
 
     def __len__(self) -> int:
-        return len(self._plain)
+        return len(self._plain())
 
     def __repr__(self) -> str:
-        return repr(self._job if self._given is None else self._plain)
+        return repr(self._job if self._grouped is None else self._plain())
 
 
 def stored(catalog: Catalog, name: str) -> Dataset:

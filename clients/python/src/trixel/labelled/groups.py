@@ -1,6 +1,6 @@
 """Reduces groups in one step, however many they are. xarray says which group each cell is in, unless that is lazy."""
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -37,7 +37,7 @@ def of_xarray(groups: Any) -> list[Grouping]:
     return found
 
 
-def of_lazy_key(x: Any, method: str, arguments: tuple[Any, ...], options: dict[str, Any]) -> Grouping | None:
+def of_lazy_key(x: Any, method: str, arguments: Sequence[Any], options: dict[str, Any]) -> Grouping | None:
     """For one key with lazy values, by `groupby` or `groupby_bins`."""
     key, *others = arguments or [options.get("group")]
     options = {name: each for name, each in options.items() if name != "group"}
@@ -110,7 +110,7 @@ def _cells_in(groupings: list[Grouping]) -> xr.Variable:
     return counts
 
 
-def reduced(x: Any, groupings: list[Grouping], name: str, arguments: tuple[Any, ...], options: dict[str, Any]) -> Any:
+def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
     options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
     grouped, dim = list(dict.fromkeys(name for each in groupings for name in each.codes.dims)), options.pop("dim", None)
     dims = grouped if dim is None else list(x.dims) if dim is ... else [dim] if isinstance(dim, str) else list(dim)

@@ -101,30 +101,55 @@ def _interp(
     kwargs: Any = None,
     **targets: Any,
 ) -> Any:
-    wanted = {name: result[name].variable for name in {**(coords or {}), **targets} if name in x.indexes}
-    own = [dim for each in wanted.values() for dim in each.dims]
-    is_apart = (
-        len({*own}) == len(own)
-        and all(each.ndim < 2 for each in wanted.values())
-        and {*own}.isdisjoint({*x.dims} - {*wanted})
-    )
-    if method != "linear" or kwargs or x.ndim < 2 or not is_apart or any(x.sizes[name] < 2 for name in wanted):
-        return NotImplemented
-    if {*x.dims} & {**(coords or {}), **targets}.keys() != {*wanted} or not all(
-        x.indexes[name].is_unique for name in wanted
+    names = {**(coords or {}), **targets}.keys() & {*x.dims}
+    if (
+        method != "linear"
+        or kwargs
+        or x.ndim < 2
+        or not all(name in x.indexes and x.indexes[name].is_unique and x.sizes[name] > 1 for name in names)
     ):
         return NotImplemented
-    values = x.variable
-    for name, target in wanted.items():
+    wanted = {name: result[name].variable.to_base_variable() for name in x.dims if name in names}
+    own = [dim for each in wanted.values() for dim in each.dims]
+    if not {*own}.isdisjoint({*x.dims} - names):
+        return NotImplemented
+
+    def between(name: Hashable, target: xr.Variable) -> tuple[xr.Variable, ...]:
         order = np.argsort(x[name].values)
         known, at = (as_numbers(each, x[name].values[order[0]]) for each in (x[name].values[order], target.values))
-        upper = known.searchsorted(at).clip(1, len(known) - 1)
-        share = np.where(
-            (known[0] <= at) & (at <= known[-1]), (at - known[upper - 1]) / (known[upper] - known[upper - 1]), np.nan
+        # At a centre itself, scipy's two interpolators take different neighbours, and a gap in those spreads.
+        upper = known.searchsorted(at, "right" if any(own.count(dim) > 1 for dim in target.dims) else "left").clip(
+            1, len(known) - 1
         )
-        low, high = (values.isel({name: xr.Variable(target.dims, order[each])}) for each in (upper - 1, upper))
-        values = low + (high - low) * xr.Variable(target.dims, share)
-    return values
+        share = (at - known[upper - 1]) / (known[upper] - known[upper - 1])
+        share = np.where((known[0] <= at) & (at <= known[-1]), share, np.nan)
+        return tuple(xr.Variable(target.dims, each) for each in (order[upper - 1], order[upper], share))
+
+    def interpolated(picks: dict[Hashable, xr.Variable], rest: list[Hashable]) -> xr.Variable:
+        if not rest:
+            return x.variable.isel(picks)
+        *sides, share = neighbours[rest[0]]
+        low, high = (interpolated({**picks, rest[0]: each}, rest[1:]) for each in sides)
+        return low + (high - low) * share
+
+    neighbours = {name: between(name, target) for name, target in wanted.items()}
+    return interpolated({}, list(wanted))
+
+
+def weighted_mean(
+    x: Any, weights: xr.DataArray, dim: Any = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
+) -> Any:
+    """xarray's own is a ratio of two sums, which a job would add up apart."""
+
+    def values(own: xr.DataArray, array: xr.DataArray) -> Any:
+        array, aligned = xr.align(array, weights, copy=False)
+        if skipna is False or not {*aligned.dims} <= {*array.dims} or own.dims == array.dims:
+            return NotImplemented
+        axes = [axis for axis, each in enumerate(array.dims) if each not in own.dims]
+        node = graph.reduced("mean", [node_of(array), node_of(aligned.variable.set_dims(array.sizes))], axes, float)
+        return xr.Variable([each for each in array.dims if each in own.dims], Deferred(node))
+
+    return with_values(x.weighted(weights).mean(dim, skipna=skipna, keep_attrs=keep_attrs), x, values)
 
 
 def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **options: Any) -> Any:
@@ -172,7 +197,7 @@ def coarsened(result: Any, coarsen: Any, name: str, options: dict[str, Any]) -> 
     return with_values(result, coarsen.obj, values)
 
 
-def rolled(result: Any, rolling: Any, name: str) -> Any:
+def rolled(result: Any, rolling: Any) -> Any:
     """Says outright where a window is too short. A job need then not visit steps past the end of its data."""
 
     def values(own: xr.DataArray, x: xr.DataArray) -> Any:

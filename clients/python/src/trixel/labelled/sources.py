@@ -9,12 +9,13 @@ import numpy as np
 import xarray as xr
 
 from trixel import cells, saves, times
+from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import Catalog, Description, PinnedCoverage
 from trixel.errors import bad_job
 from trixel.lazy import evaluation, graph
 from trixel.lazy.duck import Deferred
-from trixel.lazy.graph import Node, Values
+from trixel.lazy.graph import Index, Node, Values
 from trixel.lazy.places import Placed, Source, eastward, wrapped
 from trixel.query import logic
 from trixel.query.area import MICRO
@@ -54,9 +55,12 @@ def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset
             catalog.snapshot is not None,
             partial(opened.fetch, key),
             opened.at,
+            views.described(own.attrs),
         )
         variables[key] = xr.Variable(own.dims, Deferred(graph.whole(source)), own.attrs)
-    plain = xr.Dataset(variables, plain.coords, description.attributes())
+    plain = xr.Dataset(
+        variables, plain.coords, pinned.describe_again(description.source, wants_coverage=True).attributes()
+    )
     if "time" in plain.dims and (periods := PinnedCoverage(pinned).saved_periods(description.source)):
         plain = plain.isel(time=slice(*description.steps().searchsorted(periods.span)))
     return plain, job
@@ -78,8 +82,10 @@ class _Opened:
             self._plain[catalog.version] = cells.lazy(catalog, later.name, later)
         return self._plain[catalog.version]
 
-    def fetch(self, name: str, catalog: Catalog, positions: list[Values]) -> Values:
-        return self.at(catalog)[name].variable[tuple(positions)].values
+    def fetch(self, name: str, catalog: Catalog, index: Index) -> Values:
+        axes = [f"axis{each}" for each in range(index[0].ndim)] if index else []
+        picks = tuple(xr.Variable(axes, each).squeeze() for each in index)
+        return self.at(catalog)[name].variable[picks].set_dims(axes).values
 
 
 def _placed(query: Query, like: xr.DataArray, may_move: bool) -> Placed:

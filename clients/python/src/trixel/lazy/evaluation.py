@@ -6,7 +6,7 @@ import warnings
 from collections.abc import Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
@@ -16,7 +16,7 @@ from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import CoverageWarning, Refused, bad_job
 from trixel.jobs import MAX_BYTES, Submission
 from trixel.lazy import graph, in_numpy
-from trixel.lazy.graph import Cellwise, Node, Reduced, Scanned, Values, View
+from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, Values, View
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import Placed, Source, positions_in, wrapped
 from trixel.query.area import MICRO
@@ -45,7 +45,10 @@ def sources_of(*roots: Node) -> list[Source]:
 
 def origin_of(node: Node) -> str:
     names = dict.fromkeys(each.name for each in sources_of(node))
-    return f" of {', '.join(names)}" if names else ""
+    own = node.source.description if isinstance(node, View) and isinstance(node.source, Source) else ""
+    text = f" of {', '.join(names)}" * bool(names) + f": {own}" * bool(own)
+    # Names and attributes come from files, and must not steer the terminal.
+    return "".join(each if each.isprintable() else " " for each in text)
 
 
 def catalog_of(*roots: Node) -> Catalog | None:
@@ -62,6 +65,16 @@ def catalog_of(*roots: Node) -> Catalog | None:
     if len({each.is_of_a_view for each in sources}) > 1 and len({each.catalog.version for each in sources}) > 1:
         raise bad_job("A job reads one snapshot of one federation. Take all operands from the same store.")
     return replace(newest, may_reuse=all(each.catalog.may_reuse for each in sources))
+
+
+class Fetch(NamedTuple):
+    source: Source
+    index: Index
+    views: list[View]
+    is_block: bool = True
+
+    def cells(self) -> int:
+        return math.prod(np.broadcast_shapes(*(each.shape for each in self.index)))
 
 
 class Plan:
@@ -93,9 +106,7 @@ class Plan:
         is_job = isinstance(node, Reduced) or (isinstance(node, Cellwise | Scanned) and not lacking)
         if is_job and _is_worth_a_job(node):
             try:
-                if node in self._refused:
-                    raise LackingError(node)
-                self.jobs[node] = self._lowering.placed(node)
+                self.jobs[node] = self._placed(node)
                 return
             except LackingError as error:
                 lacking = lacking or error.operation
@@ -104,25 +115,36 @@ class Plan:
         for each in node.inputs:
             self._plan(each, lacking)
 
-    def fetches(self) -> dict[View, tuple[Source, tuple[Values, ...]]]:
-        """For each view, the positions to fetch along each axis. Views that overlap share them."""
-        found: dict[View, tuple[Source, tuple[Values, ...]]] = {}
+    def _placed(self, node: Node) -> Placed:
+        if node in self._refused:
+            raise LackingError(node)
+        return self._lowering.placed(node)
+
+    def fetches(self) -> list[Fetch]:
+        """Views that overlap share a block. Points are fetched alone."""
+        found = []
         for source in dict.fromkeys(view.source for view in self.views):
             assert isinstance(source, Source)
-            own = {
-                view: tuple(np.unique(each[each >= 0]) for each in view.index)
-                for view in self.views
-                if view.source is source
-            }
-            union = tuple(np.unique(np.concatenate(each)) for each in zip(*own.values(), strict=True))
-            is_shared = math.prod(map(len, union)) <= sum(math.prod(map(len, each)) for each in own.values())
-            found |= {view: (source, union if is_shared else each) for view, each in own.items()}
+            views = [each for each in self.views if each.source is source]
+            blocks = [
+                tuple(np.unique(each.clip(0) if (each < 0).all() else each[each >= 0]) for each in view.index)
+                for view in views
+            ]
+            own = [Fetch(source, np.ix_(*block), [view]) for view, block in zip(views, blocks, strict=True)]
+            if source.fetch:
+                points = [
+                    Fetch(source, tuple(each.clip(0) for each in view.index), [view], is_block=False) for view in views
+                ]
+                own = [min(pair, key=Fetch.cells) for pair in zip(own, points, strict=True)]
+            union = Fetch(
+                source, np.ix_(*(np.unique(np.concatenate(each)) for each in zip(*blocks, strict=True))), views
+            )
+            found += [union] if union.cells() <= sum(map(Fetch.cells, own)) else own
         return found
 
     def cell_bytes(self) -> int:
         """Of the cells that are fetched to be computed on."""
-        counted = {id(each): each for view, (_, each) in self.fetches().items() if self.views[view]}
-        return 8 * sum(math.prod(map(len, each)) for each in counted.values())
+        return 8 * sum(each.cells() for each in self.fetches() if any(self.views[view] for view in each.views))
 
     def lacking(self) -> list[str]:
         return list(dict.fromkeys(each for each in self.views.values() if each))
@@ -181,25 +203,25 @@ def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
             if error.code not in ("BAD_JOB", "LIMIT_EXCEEDED"):
                 raise
             refused, cause = refused | {*nodes}, f" Its job was refused: {error.message}"
-    fetched: dict[int, Values] = {}
-    for view, (source, positions) in plan.fetches().items():
+    for fetch in plan.fetches():
         assert plan.catalog
-        if id(positions) not in fetched:
-            fetched[id(positions)] = _cells(plan.catalog, source, positions, current)
-        index = tuple(own.searchsorted(each) for own, each in zip(positions, view.index, strict=True))
-        known[view] = in_numpy.picked(fetched[id(positions)], index, len(view.shape))
+        values = _cells(plan.catalog, fetch.source, fetch.index, current)
+        for view in fetch.views:
+            index = (
+                own.ravel().searchsorted(each).clip(max=own.size - 1)
+                for own, each in zip(fetch.index, view.index, strict=True)
+            )
+            known[view] = in_numpy.picked(values, tuple(index), len(view.shape)) if fetch.is_block else values
     if plan.catalog and not current.attributes:
         current.attributes.append({"snapshot": plan.catalog.version})
     return in_numpy.values_of(roots, known)
 
 
-def _cells(catalog: Catalog, source: Source, positions: tuple[Values, ...], current: Run) -> Values:
-    shape = tuple(map(len, positions))
-    if not math.prod(shape):
-        return np.full([length or 1 for length in shape], np.nan)
+def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Values:
     if source.fetch:
-        return source.fetch(catalog, list(positions))
-    part = Reduced(shape, source.dtype, (View(shape, source.dtype, source, np.ix_(*positions)),), "max", (), (), {})
+        return source.fetch(catalog, index)
+    shape = tuple(each.size for each in index)
+    part = Reduced(shape, source.dtype, (View(shape, source.dtype, source, index),), "max", (), (), {})
     placed = Lowering(PinnedCoverage(catalog)).placed(part)
     query = Query(placed.query.frame, {"value0": placed.query.entries["value"]})
     return np.broadcast_to(_results(catalog, query, {part: placed}, current)[part], shape)

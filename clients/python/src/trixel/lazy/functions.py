@@ -357,7 +357,13 @@ def generalized(function: Any, signature: str, operands: Sequence[Any], **option
     every = Opaque((), np.dtype(object), arguments, boxed, operation=graph.operation.get() or "apply_ufunc")
     shapes = [(*np.broadcast_shapes(*loops), *(sizes[name] for name in core)) for core in outputs]
     return [
-        Opaque(shape, np.dtype(dtype), (every,), partial(lambda box, place: box[()][place], place=place), operation=every.operation)
+        Opaque(
+            shape,
+            np.dtype(dtype),
+            (every,),
+            partial(lambda box, place: box[()][place], place=place),
+            operation=every.operation,
+        )
         for place, (shape, dtype) in enumerate(zip(shapes, dtypes, strict=True))
     ]
 

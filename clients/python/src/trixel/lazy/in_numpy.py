@@ -72,6 +72,10 @@ def _step(node: Node, inputs: list[Values]) -> Any:
             return getattr(np, node.function)(np.broadcast_to(inputs[0], node.shape), node.axis, node.dtype)
         case Reduced():
             with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
+                if node.function == "mean" and len(node.arguments) == 2:
+                    x, weights = (np.broadcast_to(each, node.arguments[0].shape) for each in inputs)
+                    total = np.where(np.isnan(x), 0, weights).sum(node.axes)
+                    return np.where(total == 0, np.nan, np.nansum(x * weights, node.axes) / total)
                 if node.function == "slope":
                     y, x = (each - np.nanmean(each, node.axes, keepdims=True) for each in np.broadcast_arrays(*inputs))
                     return np.nansum(x * y, node.axes) / np.nansum(x * x, node.axes)

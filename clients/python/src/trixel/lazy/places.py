@@ -9,7 +9,7 @@ import numpy as np
 from trixel import times
 from trixel.catalog import Catalog
 from trixel.lazy import graph
-from trixel.lazy.graph import Node, Values, View
+from trixel.lazy.graph import Index, Node, Values, View
 from trixel.query.area import HALF_TURN, TURN
 from trixel.query.frames import MAP, Cells
 from trixel.query.model import Query
@@ -47,14 +47,15 @@ class Placed(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Source(Node):
-    """Values that a query gives. `fetch` reads a stored variable's cells, given the positions along each axis."""
+    """Values that a query gives. `fetch` reads a stored variable's cells, as a compact array."""
 
     catalog: Catalog
     placed: Placed | None
     name: str = ""
     is_of_a_view: bool = False
-    fetch: Callable[[Catalog, list[Values]], Values] | None = None
+    fetch: Callable[[Catalog, Index], Values] | None = None
     check: Callable[[Catalog], object] = lambda _: None
+    description: str = ""
 
 
 def _tight(labels: Values) -> Values:

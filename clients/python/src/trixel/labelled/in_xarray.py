@@ -1,0 +1,100 @@
+"""Takes a step on plain xarray objects with lazy values."""
+
+from collections.abc import Callable, Sequence
+from functools import cache
+from typing import Any
+
+import xarray as xr
+from xarray.computation.rolling import Coarsen, Rolling
+from xarray.computation.weighted import Weighted
+from xarray.core.groupby import GroupBy
+
+from trixel.errors import Error, Refused, bad_job
+from trixel.labelled import groups, methods, sources
+from trixel.lazy.duck import Deferred
+
+GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.Grouping
+ERRORS = TypeError, KeyError, IndexError, OverflowError, ValueError
+
+
+def mapped(change: Callable[[Any], Any], value: Any) -> Any:
+    if type(value) is dict:
+        return {name: mapped(change, each) for name, each in value.items()}
+    return type(value)(mapped(change, each) for each in value) if type(value) in (list, tuple) else change(value)
+
+
+def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any], job: Any) -> Any:
+    first, *others = arguments
+    if name == "sel" and job is not None:
+        parent, labels = sources.with_jobs_selection(first, dict(*others, **options), job)
+        return parent.sel(labels)
+    if name in ("groupby", "groupby_bins") and (grouping := groups.of_lazy_key(first, name, others, options)):
+        return grouping
+    if name in methods.BY_NAME and isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
+        if (result := methods.BY_NAME[name](*arguments, **options)) is not NotImplemented:
+            return result
+    # xarray cannot do some things with chunked arrays. Keys and indexers are then computed first, or else all.
+    attempts = (
+        lambda: take(*arguments, **options),
+        lambda: take(first, *mapped(loaded, others), **mapped(loaded, options)),
+        lambda: take(*mapped(loaded, arguments), **mapped(loaded, options)),
+    )
+    for attempt in attempts:
+        try:
+            result = attempt()
+            break
+        except (*ERRORS, NotImplementedError) as error:
+            is_of_chunks = any(each in str(error).lower() for each in ("chunk", "dask"))
+            if isinstance(error, Error) or attempt is attempts[-1] or not is_of_chunks:
+                raise
+    _check_overlap(result, arguments)
+    return result
+
+
+def loaded(x: Any) -> Any:
+    if isinstance(x, xr.Dataset):
+        return x.map(loaded, keep_attrs=True)
+    return x.copy(data=x.values) if isinstance(x, xr.DataArray) and isinstance(x.data, Deferred) else x
+
+
+def _check_overlap(result: Any, operands: Sequence[Any]) -> None:
+    grids = [each for each in operands if isinstance(each, xr.DataArray | xr.Dataset)]
+    for name in result.dims if isinstance(result, xr.DataArray | xr.Dataset) else ():
+        lengths = [each.sizes[name] for each in grids if name in each.indexes]
+        if result.sizes[name] == 0 and len(lengths) > 1 and all(lengths):
+            raise bad_job(
+                f"The operands differ along '{name}', and share no label there. Only equal labels align. Put one on"
+                " the other's cells, as in b.match_cell(a, within='1h') or b.regrid(a, 'bilinear')."
+            )
+
+
+def reduced(
+    x: Any, grouped: Any, plain: Callable[[], Any], name: str, arguments: Sequence[Any], options: dict[str, Any]
+) -> Any:
+    """`grouped` is xarray's groups or windows of `x`, or a lazy `Grouping`, of which `plain` gives xarray's."""
+    if isinstance(grouped, GroupBy | groups.Grouping) and sources.nodes_in(x):
+        groupings = [grouped] if isinstance(grouped, groups.Grouping) else groups.of_xarray(grouped)
+        if (result := groups.reduced(x, groupings, name, arguments, options)) is not NotImplemented:
+            return result
+    if isinstance(grouped, Weighted) and name == "mean":
+        if (result := methods.weighted_mean(x, grouped.weights, *arguments, **options)) is not NotImplemented:
+            return result
+    # These libraries would need the cells.
+    with xr.set_options(use_numbagg=False, use_bottleneck=False, use_flox=False):
+        result = getattr(plain(), name)(*arguments, **options)
+    if isinstance(grouped, Coarsen) and not arguments:
+        return methods.coarsened(result, grouped, name, options)
+    return methods.rolled(result, grouped) if isinstance(grouped, Rolling) else result
+
+
+@cache
+def refusal_like(kind: type[Exception]) -> type[Refused]:
+    """Whoever catches xarray's kind of error, or this package's, catches it."""
+    return type("Refused", (Refused, kind), {"__module__": Refused.__module__})
+
+
+def as_refusal(error: Exception, of_job: Refused | None) -> Exception:
+    if isinstance(error, Error):
+        return error
+    kind = refusal_like(next(each for each in ERRORS if isinstance(error, each)))
+    return kind(of_job.code, f"{of_job.message} xarray says: {error}") if of_job else kind("BAD_JOB", str(error))

@@ -1,0 +1,87 @@
+"""The job that stands beside an xarray object, for as long as every step has had a spelling of a job's own."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+import xarray as xr
+
+from trixel.api.arrays import Lazy, QueryArray, QueryDataset
+from trixel.lazy.duck import Deferred
+from trixel.query.expression import walk
+from trixel.query.frames import CYCLES, MAP, Cells, Stored, Variable
+
+
+class Spelling(NamedTuple):
+    """It holds the values and labels that the job gives, so that any change to those in place ends it."""
+
+    job: Lazy[Any]
+    values: list[Any]
+    indexes: dict[Any, Any]
+
+    @classmethod
+    def of(cls, x: Any, job: Lazy[Any]) -> Self:
+        return cls(job, _values(x), dict(x.indexes))
+
+    def holds_for(self, x: Any) -> bool:
+        own = x.indexes
+        is_labelled_so = own.keys() == self.indexes.keys() and all(own[name].equals(self.indexes[name]) for name in own)
+        return is_labelled_so and _values(x) == self.values
+
+
+def _values(x: Any) -> list[Any]:
+    arrays = x.data_vars.variables if isinstance(x, xr.Dataset) else {x.name: x.variable}
+    return [
+        (name, each.dims, each._data.node if isinstance(each._data, Deferred) else each.values.tobytes())
+        for name, each in arrays.items()
+    ]
+
+
+def fits(job: Any, plain: xr.DataArray | xr.Dataset) -> bool:
+    """Whether a job's values are of the same kind. Its times are numbers, for one."""
+    if not isinstance(job, QueryDataset if isinstance(plain, xr.Dataset) else QueryArray):
+        return False
+    kinds = {each.dtype.kind for each in (plain.data_vars.values() if isinstance(plain, xr.Dataset) else [plain])}
+    return {*job.dims} == {*plain.dims} and (kinds <= {*"biuf"} or job._is_time())
+
+
+def pairs_levels_otherwise(job: Any, plain: Any) -> bool:
+    """A job pairs levels by what they mean, so 500 hPa meets 50000 Pa."""
+    if not (isinstance(job, Lazy) and isinstance(plain, xr.DataArray | xr.Dataset)):
+        return False
+    levels = job._query.levels().items()
+    return any(plain.sizes.get(name) != len(each.values) for name, each in levels if each.dimension not in CYCLES)
+
+
+def is_of_stored_cells(job: Lazy[Any]) -> bool:
+    return isinstance(frame := job._query.frame, Cells) and isinstance(frame.source, Stored)
+
+
+def reads_variables(job: Lazy[Any]) -> bool:
+    return any(isinstance(each, Variable) for each in walk(*job._query.entries.values()))
+
+
+def for_rising_axes(x: Any, labels: Mapping[str, Any]) -> dict[str, Any]:
+    """A job's slices run north and east. xarray's run as the axis does."""
+    found = dict(labels)
+    for name in {*MAP} & found.keys() & {*x.indexes}:
+        axis, label = x.indexes[name], found[name]
+        if isinstance(label, slice) and len(axis) > 1 and axis.is_monotonic_decreasing:
+            if label.start is None or label.stop is None or label.start > label.stop:
+                found[name] = slice(label.stop, label.start, label.step)
+    return found
+
+
+def finished(result: Any, plain: Any) -> Any:
+    """A job's result with the single labels and the types that xarray's has."""
+    single = {name: each.variable for name, each in plain.coords.items() if not each.dims}
+    result = result.assign_coords({name: each for name, each in single.items() if name not in result.coords})
+
+    def typed(own: xr.DataArray, like: xr.DataArray) -> xr.DataArray:
+        is_whole = like.dtype.kind in "biu" and isinstance(own.variable._data, np.ndarray) and own.notnull().all()
+        return own.astype(like.dtype) if is_whole else own
+
+    if isinstance(result, xr.DataArray):
+        return typed(result, plain)
+    alike = plain.data_vars if isinstance(plain, xr.Dataset) else {}
+    return result.assign({name: typed(result[name], alike[name]) for name in result if name in alike})

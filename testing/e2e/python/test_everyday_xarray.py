@@ -1,0 +1,181 @@
+"""Chains of everyday xarray give xarray's answer, wherever each step is computed."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import trixel as tx
+from harness.notebook_data import grid
+from trixel.lazy import evaluation, lowering
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore::RuntimeWarning", "ignore::FutureWarning", "ignore::trixel.CoverageWarning"
+)
+
+GRIDS = {
+    "falling": (pd.date_range("2019-11-20", periods=40, freq="11D"), [60, 30, 0, -30, -60], np.arange(0, 360, 60)),
+    "uneven": (
+        pd.date_range("2020-02-26T09", periods=30, freq="6h").delete([7, 8, 20]),
+        [10, 20, 40],
+        [170.1, 190.3, 240.7],
+    ),
+    "noleap": (xr.date_range("2004-02-15", periods=30, calendar="noleap"), [40, 45, 50, 55], [-20, -10, 0, 10]),
+    "months": (xr.date_range("2000-03-01", periods=28, freq="MS", calendar="360_day"), [1, 2, 3], [4, 5, 6, 7]),
+}
+
+
+@pytest.fixture(scope="module")
+def data():
+    def gappy(time, lat, lon):
+        both = grid(1, ["v"], lat, lon, time=time, lev=[850.0, 700, 500, 200])
+        both = both.assign(grid(2, ["pr"], lat, lon, time=time))
+        both.pr[2] = both.pr[:, 0, 1] = np.nan
+        return both
+
+    others = {f"{name}_zone": np.floor(grid(3, ["zone"], lat, lon) / 3) for name, (_, lat, lon) in GRIDS.items()}
+    return {name: gappy(*axes) for name, axes in GRIDS.items()} | others
+
+
+@pytest.fixture(scope="module")
+def on_nodes(cluster):
+    with tx.connect(cluster.env()["TRIXEL_URL"], cluster.env()["TRIXEL_TOKEN"], max_cell_bytes=0) as store:
+        yield store
+
+
+def value_of(formula, x, datasets, name):
+    names = {"x": x, "d": datasets[name], "zone": datasets[f"{name}_zone"].zone}
+    return eval(formula, names | {"np": np, "xr": xr, "local": local})
+
+
+def local(x, *dims):
+    shape = [x.sizes[each] for each in dims]
+    values = np.random.default_rng(0).integers(1, 9, shape) / 2
+    return xr.DataArray(values, {each: x[each].values for each in dims if each in x.indexes}, dims)
+
+
+def assert_same(found, wanted):
+    assert type(found) is type(wanted) and not found.chunks
+    found, wanted = (each.reset_coords(drop=True).astype(float) for each in (found, wanted))
+    if "lat" in found.indexes and "lat" in wanted.indexes:
+        found, wanted = found.sortby("lat"), wanted.sortby("lat")
+    xr.testing.assert_allclose(found, wanted, rtol=1e-9, atol=1e-7, check_dim_order=False)
+
+
+def draw_step(x, random):
+    """As a formula of `x`, so that a failure can be run again by hand."""
+
+    def pick(*choices):
+        return choices[random.integers(len(choices))]
+
+    dim, other = str(random.choice(list(x.dims))), str(random.choice(list(x.dims)))
+    length, limit, few = x.sizes[dim], random.integers(1, 14) + 0.013, int(random.integers(1, 4))
+    first, last = sorted(random.integers(length + 1, size=2).tolist())
+    some = random.permutation(length)[: few + 1].tolist()
+    way = pick("max", "min", "mean", "mean", "sum", "sum", "count", "std", "median")
+    option = "" if way == "count" else pick("", "", "", "skipna=False")
+    dims = sorted({dim, other})
+    kinds = [
+        [
+            f"x.isel({dim}={pick(first % length, -1, some, f'slice({first}, {last})', f'slice({first}, None, {few})')})",
+            f"x.isel({dim}=slice(None, None, -1))",
+            f"x.where(x > {limit}, drop=True)",
+            "x.transpose(*list(x.dims)[::-1])",
+        ],
+        [
+            f"x.{way}({dims}, {option})",
+            f"x.{way}('{dim}', {option})",
+            f"x.quantile({pick(0.3, [0.1, 0.9])}, '{dim}')",
+            f"(x > {limit}).{pick('any', 'all', 'sum', 'mean')}('{dim}') * 1.0",
+            f"x.weighted(local(x, '{dim}')).{pick('mean', 'sum', 'std')}({dims})",
+            f"x.sum('{dim}', min_count={few})",
+            f"xr.{pick('cov', 'dot')}(x, d.pr, dim='{dim}')",
+        ],
+        [
+            f"x.clip({limit - 3}, {limit})",
+            f"xr.where(x > {limit}, x, {pick('-x', '2', 'd.pr')})",
+            f"x.fillna({pick(0, 'd.pr')})",
+            f"x {pick('-', '*', '+')} {pick('d.pr', 'd.v', 'zone', f'local(x, *{dims})')}",
+            f"x - x.{pick('mean', 'max')}({dims})",
+            f"x - x.isel({dim}={first % length}, drop=True)",
+            f"x.where(zone != {few})",
+            f"np.{pick('tanh', 'arctan', 'square')}(x)",
+            "x * np.cos(np.deg2rad(x.lat))",
+        ],
+        [
+            f"x.shift({dim}={pick(few, -few)})",
+            f"x - x.shift({dim}={pick(few, -few)})",
+            f"x.roll({dim}={few})",
+            f"x.diff('{dim}')",
+            f"x.cumsum('{dim}')",
+            f"x.{pick('ffill', 'ffill', 'bfill')}('{dim}', {pick(None, few)})",
+            f"x.rolling({dim}={few + 1}, center={pick(True, False)}, min_periods={pick(None, 1)}).{way}()",
+            f"x.coarsen({dim}={few + 1}, boundary='{pick('trim', 'pad')}').{way}()",
+            f"x.{pick('differentiate', 'integrate')}('{dim}'{', datetime_unit=chr(68)' * (dim == 'time')})",
+            f"x.interp({dim}=x.{dim}.values[:-1] + (x.{dim}.values[1:] - x.{dim}.values[:-1]) / 4)",
+        ],
+    ]
+    if "time" in x.dims:
+        period = pick("ME", "YS-OCT", "QE", "2MS", "7D", "YE", "1D")
+        key = pick("'time.season'", "'time.year'", "'time.month'", "'time.day'", "x.time.dt.day % 3")
+        kinds += [
+            [
+                f"x.resample(time='{period}').{way}({option})",
+                f"x.groupby({key}).{way}({option})",
+                f"x.groupby({key}) - x.groupby({key}).mean()",
+                f"x.resample(time='{period}').map(lambda g: g.max('time') - g.min('time'))",
+                f"x.sel(time=x.time.dt.day % 4 != {few})",
+            ]
+        ] * 2
+    kinds += [[f"x.groupby(zone).{way}()", f"x.groupby_bins(d.pr, [0, 4, 4.1, 9, 20]).{way}()"]] * ("lon" in x.dims)
+    return pick(*pick(*kinds))
+
+
+def draw_chain(data, name, random):
+    chain = [str(random.choice(["d.pr", "d.pr", "d.v", "d"]))]
+    x = value_of(chain[0], None, data, name)
+    for _ in range(12):
+        try:
+            y = value_of(step := draw_step(x, random), x, data, name)
+        except Exception:
+            continue
+        # xarray's functions give its own class, which does not group by lazy values.
+        is_plain = any(each.startswith("xr.") for each in chain)
+        if all(y.sizes.values()) and not (is_plain and step.startswith(("x.groupby(zone", "x.groupby_bins"))):
+            x, chain = y, [*chain, step]
+        if not x.dims or len(chain) > random.integers(2, 5):
+            break
+    return chain, x
+
+
+@pytest.mark.parametrize("name", GRIDS)
+def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_count, name, monkeypatch):
+    def run(where):
+        datasets, x = {each: where[each] for each in (name, f"{name}_zone")}, None
+        for step in chain:
+            x = value_of(step, x, datasets, name)
+        assert_same(x.compute(), wanted)
+
+    def lacking(self, node):
+        raise lowering.LackingError(node)
+
+    # Stages do what would otherwise be finished in numpy.
+    monkeypatch.setattr(evaluation, "_is_worth_a_job", lambda node: True)
+    random, failures, refusals = random.spawn(len(GRIDS))[list(GRIDS).index(name)], [], []
+    for _ in range(job_count):
+        chain, wanted = draw_chain(data, name, random)
+        try:
+            try:
+                run(on_nodes)
+            except tx.Refused as refusal:
+                assert "max_cell_bytes" in refusal.message, refusal
+                refusals.append(f"{chain}: {refusal}")
+                run(store)
+            with monkeypatch.context() as patch:
+                patch.setattr(evaluation.Plan, "_placed", lacking)
+                run(store)
+        except Exception as failure:
+            failures.append(f"{chain}: {type(failure).__name__} {str(failure)[:300]}")
+    print(*refusals, sep="\n")
+    assert not failures, "\n".join(failures)
+    assert len(refusals) <= job_count // 3
