@@ -7,7 +7,7 @@ import xarray as xr
 
 import trixel as tx
 from harness.notebook_data import grid
-from trixel.lazy import evaluation, lowering
+from trixel.lazy import lowering, plans
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore::RuntimeWarning", "ignore::FutureWarning", "ignore::trixel.CoverageWarning"
@@ -77,7 +77,8 @@ def draw_step(x, random):
     dims = sorted({dim, other})
     kinds = [
         [
-            f"x.isel({dim}={pick(first % length, -1, some, f'slice({first}, {last})', f'slice({first}, None, {few})')})",
+            f"x.isel({dim}={pick(first % length, -1, some)})",
+            f"x.isel({dim}=slice({first}, {pick(last, f'None, {few}')}))",
             f"x.isel({dim}=slice(None, None, -1))",
             f"x.where(x > {limit}, drop=True)",
             "x.transpose(*list(x.dims)[::-1])",
@@ -160,7 +161,7 @@ def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_co
         raise lowering.LackingError(node)
 
     # Stages do what would otherwise be finished in numpy.
-    monkeypatch.setattr(evaluation, "_is_worth_a_job", lambda node: True)
+    monkeypatch.setattr(plans, "_is_worth_a_job", lambda node: True)
     random, failures, refusals = random.spawn(len(GRIDS))[list(GRIDS).index(name)], [], []
     for _ in range(job_count):
         chain, wanted = draw_chain(data, name, random)
@@ -172,7 +173,7 @@ def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_co
                 refusals.append(f"{chain}: {refusal}")
                 run(store)
             with monkeypatch.context() as patch:
-                patch.setattr(evaluation.Plan, "_placed", lacking)
+                patch.setattr(plans.Plan, "_placed", lacking)
                 run(store)
         except Exception as failure:
             failures.append(f"{chain}: {type(failure).__name__} {str(failure)[:300]}")

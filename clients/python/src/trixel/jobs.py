@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from itertools import takewhile
 from pathlib import Path
-from typing import Any, Final, Literal
+from typing import Any, Final, Literal, TypeAlias
 
 import xarray as xr
 
@@ -18,7 +18,7 @@ from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import CoverageWarning, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler
-from trixel.query.as_in_xarray import Finish, finish_of
+from trixel.query.as_in_xarray import finish_of
 from trixel.query.model import Query
 from trixel.query.regions import Regions
 from trixel.query.written import ParsedJob, features_of, groups_of
@@ -32,6 +32,9 @@ from trixel.rpc.save import Save
 from trixel.v1.common_pb2 import Empty
 from trixel.v1.job_pb2 import Confirmation, Explanation, JobList, JobRequest, JobStatus, ListJobsRequest, SubmitRequest
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
+
+# What a result needs, to be as xarray's would.
+Finish: TypeAlias = Callable[[xr.Dataset], xr.Dataset]
 
 MAX_BYTES = 2**30
 _STATES: Final = ("running", "done", "failed", "cancelled")
@@ -67,7 +70,7 @@ class _Result:
 
     def _labelled(self, result: xr.Dataset, job_id: str) -> xr.Dataset:
         result = labelled(result, job_id, self._regions, Catalog(self._federation))
-        return self._finish.applied(result) if self._finish else result
+        return self._finish(result) if self._finish else result
 
     def _into(self, assembly: Assembly) -> dict[str, Any]:
         with closing(ProgressBar()) as bar:
@@ -191,14 +194,14 @@ class Submission:
     """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
 
     def __init__(
-        self, catalog: Catalog, query: Query, saved_as: str | None = None, *, is_finished: bool = True
+        self, catalog: Catalog, query: Query, saved_as: str | None = None, *, finish: Finish | None = None
     ) -> None:
         saved = saves.SavedCoverage(catalog, saved_as, query) if saved_as else None
         coverage = saved or PinnedCoverage(catalog)
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)
         self.job: dict[str, Any] = compiled | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
-        self._finish = finish_of(query, coverage) if is_finished and not saved else None
+        self._finish = finish or (None if saved else finish_of(query, coverage).applied)
         self._request = coverage.catalog.submission(generations)
         if (
             isinstance(job := query.frame, ParsedJob)

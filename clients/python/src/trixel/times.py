@@ -83,7 +83,7 @@ def with_leap_days(millis: NDArray[np.int64]) -> NDArray[np.int64]:
 def millis_of(dates: Any) -> NDArray[np.int64]:
     """Of numpy's dates or cftime's. Those of `noleap` take the standard calendar's clock, as on the nodes."""
     if (dates := np.asarray(dates)).dtype.kind == "M" or not dates.size:
-        return dates.astype("datetime64[ms]").astype(np.int64)
+        return np.asarray(dates.astype("datetime64[ms]"), np.int64)
     millis = np.asarray(cftime.date2num(dates, "milliseconds since 1970-01-01"), np.int64)
     return with_leap_days(millis + without_leap_days(0)) if dates.flat[0].calendar == "noleap" else millis
 

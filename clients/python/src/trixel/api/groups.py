@@ -211,5 +211,5 @@ def aggregated(values: Groupable[Any], keys: Keys | None, dim: Dimensions, entri
 
 
 def regridded(values: Groupable[R], target: Any, method: str) -> R:
-    space = grid(target) if hasattr(target, "_query") else regions(target)  # type: ignore[arg-type]
+    space = grid(target) if hasattr(target, "_query") else regions(target)
     return values._reduce(lambda x: aggregate("mean")(x, Text("weight")), None, keys=Keys(space=space, regrid=method))

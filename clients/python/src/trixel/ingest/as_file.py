@@ -121,13 +121,13 @@ def _write(data: xr.Dataset, path: Path) -> None:
     for variable in data.variables.values():
         if variable.chunks is None or variable.dtype.kind not in "iuf":
             variable.load()
-    writer = ArrayWriter(NETCDF4_PYTHON_LOCK)  # type: ignore[no-untyped-call]
+    writer = ArrayWriter(NETCDF4_PYTHON_LOCK)
     with NETCDF4_PYTHON_LOCK:
         file = netCDF4.Dataset(path, "w")
     try:
         with NETCDF4_PYTHON_LOCK:
-            data.dump_to_store(NetCDF4DataStore(file, lock=False), writer=writer)  # type: ignore[no-untyped-call]
-        writer.sync()  # type: ignore[no-untyped-call]
+            data.dump_to_store(NetCDF4DataStore(file, lock=False), writer=writer)
+        writer.sync()
     finally:
         with NETCDF4_PYTHON_LOCK:
             file.close()

@@ -1,6 +1,6 @@
 """`Array` and `Dataset`: xarray's own classes, with lazy values.
 
-A step is taken on the values, by xarray, which gives the labels and a graph. If a job has the same spelling, the step is
+A step is taken on the values by xarray, which gives the labels and a graph. If a job has the same spelling, the step is
 taken on that too. Such a job has omitted limits, regions and saves, which a graph of fixed shape cannot have. Values
 whose shape is not known before their job runs, such as a swath's, have only that: they are `Unshaped`.
 """
@@ -25,7 +25,7 @@ from trixel.api import groups as job_groups
 from trixel.api.arrays import Lazy, QueryDataset, TimeFields
 from trixel.catalog import Catalog
 from trixel.errors import Error, Refused, Unavailable, bad_job
-from trixel.jobs import MAX_BYTES, Job
+from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.labelled import groups, in_xarray, rows, running, sources, spellings
 from trixel.labelled.in_xarray import loaded, mapped
 from trixel.labelled.spellings import Spelling
@@ -85,7 +85,7 @@ def _of_job(job: Any, operands: Sequence[Any]) -> Any:
     if isinstance(frame := job._query.frame, Cells) and isinstance(frame.source, Stored) and not job._query.pooling:
         for each in (each._values if isinstance(each, GroupBy) else each for each in operands):
             if isinstance(each, _Shaped) and (own := _job(each)) is not None and own._query.frame == frame:
-                if (plain := sources.on_cells_of(job, each)) is not None:
+                if (plain := sources.on_cells_of(job, _bare(each))) is not None:
                     return _shaped(plain, job)
     return (UnshapedDataset if isinstance(job, QueryDataset) else UnshapedArray)(job)
 
@@ -98,7 +98,7 @@ def _spelled(x: Any, *, at_any_cost: bool = False) -> Any:
         return replace(x, array=_spelled(x.array, at_any_cost=True))
     is_labelled = isinstance(x, xr.DataArray | xr.Dataset)
     if is_labelled and sources.nodes_in(x) and at_any_cost:
-        return running.as_job(x)
+        return running.OneJob(_bare(x)).spelled()
     if isinstance(x, GroupBy) or (is_labelled and (x.dims or isinstance(x, xr.Dataset) or sources.nodes_in(x))):
         raise _UnspelledError("BAD_JOB", "This needs numbers, or values of the store. Ingest other arrays first.")
     return _bare(x)
@@ -215,18 +215,21 @@ class _Values(_Operators):
         return self._one_job()._catalog
 
     def _one_job(self) -> Lazy[Any]:
-        return cast(Lazy[Any], job if (job := _job(self)) is not None else running.as_job(self))
+        return cast(Lazy[Any], job if (job := _job(self)) is not None else running.OneJob(_bare(self)).spelled())
 
     def _result(self) -> Lazy[Any]:
         return self._one_job()
 
+    def _submission(self) -> Submission:
+        return self._result()._submission()
+
     def to_job(self) -> dict[str, Any]:
         """The one job that gives these values."""
-        return self._result().to_job()
+        return self._submission().job
 
     def submit(self) -> Job:
         """Starts the job, and returns once its snapshot is fixed. It can be fetched for a day, from anywhere."""
-        return self._result().submit()
+        return self._submission().submit()
 
     def save(self, name: str) -> Dataset:
         """Makes the result a stored dataset, without its passing through this machine."""
@@ -250,7 +253,10 @@ class _Shaped(_Values):
         return job if (job := _job(self)) is not None and not spellings.is_of_stored_cells(job) else None
 
     def _result(self) -> Lazy[Any]:
-        return job if (job := self._reduction()) is not None else running.as_job(self)
+        return job if (job := self._reduction()) is not None else running.OneJob(_bare(self)).spelled()
+
+    def _submission(self) -> Submission:
+        return running.OneJob(_bare(self)).submission() if self._reduction() is None else super()._submission()
 
     def compute(self, *, max_bytes: int = MAX_BYTES, **_: Any) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
@@ -263,12 +269,12 @@ class _Shaped(_Values):
         """Estimates the jobs' tiles, cells and bytes without running them, and says which part runs where."""
         if (job := self._reduction()) is None:
             return running.explained(_bare(self))
-        return job.explain()
+        return dict(job.explain())
 
     def open(self) -> xr.Dataset:
         """The result as a lazy dataset, whose chunks are computed and fetched as they are read."""
         if (job := self._reduction()) is not None:
-            return spellings.finished(job.open(), self)
+            return cast(xr.Dataset, spellings.finished(job.open(), self))
         plain = _bare(self)
         return cast(
             xr.Dataset, plain if isinstance(plain, xr.Dataset) else plain.to_dataset(name=plain.name or "value")
@@ -301,7 +307,7 @@ class _Shaped(_Values):
         return _shaped(found)
 
 
-class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):  # type: ignore[misc]
+class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
     """One variable of the store, or anything that was worked out from some. It is computed when its values are read."""
 
     __slots__ = ("_spelling",)
@@ -311,7 +317,7 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):  # type: ignore[misc]
         return _TimeFields(_bare(self).dt, job.dt if (job := _job(self)) is not None and job._is_time() else None)
 
 
-class Dataset(_Shaped, xr.Dataset):  # type: ignore[misc]
+class Dataset(_Shaped, xr.Dataset):
     """Variables of the store, or any that were worked out from them. They are computed when their values are read."""
 
     __slots__ = ("_spelling",)
@@ -351,7 +357,7 @@ class Unshaped(_Values):
         return self._fetched(None, max_bytes)
 
     def explain(self) -> dict[str, Any]:
-        return self._job.explain()
+        return dict(self._job.explain())
 
     def open(self) -> xr.Dataset:
         return cast(xr.Dataset, self._job.open())
@@ -364,7 +370,7 @@ class Unshaped(_Values):
         if name == "dt":
             return _TimeFields(None, self._job.dt)
         if name == "data_vars":
-            return {key: self[key] for key in self._job.data_vars}
+            return {key: _of_job(each, ()) for key, each in self._job.data_vars.items()}
         is_own = hasattr(type(self._job), name) or (kind is xr.Dataset and name in self._job)
         known = inspect.getattr_static(type(self._job) if is_own else kind, name, None)
         if inspect.isfunction(known):
@@ -403,7 +409,7 @@ class UnshapedDataset(Unshaped):
         return _of_job(self._job[key], ())
 
     def __iter__(self) -> Iterator[Hashable]:
-        return iter(self._job)
+        yield from self._job
 
     def __len__(self) -> int:
         return len(self._job)

@@ -10,7 +10,7 @@ from xarray.core.resample import Resample
 from xarray.groupers import BinGrouper, UniqueGrouper
 
 from trixel.labelled.methods import node_of, reduced_variable
-from trixel.lazy import functions, graph
+from trixel.lazy import cellwise, graph
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Key
 
@@ -60,7 +60,7 @@ def of_lazy_key(x: Any, method: str, arguments: Sequence[Any], options: dict[str
     name, values = key.name or "group", key.variable
     if (
         isinstance(grouper, BinGrouper)
-        and np.ndim(grouper.bins) == 1
+        and not isinstance(grouper.bins, int | np.integer)
         and not isinstance(grouper.bins, pd.IntervalIndex)
     ):
         edges = np.asarray(grouper.bins, float)
@@ -68,14 +68,14 @@ def of_lazy_key(x: Any, method: str, arguments: Sequence[Any], options: dict[str
         labels = grouper.factorize(sample).full_index
         passes = np.greater if grouper.right else np.greater_equal
         tests = [
-            functions.cellwise(passes, node_of(values), each)
+            cellwise.cellwise(passes, node_of(values), each)
             if np.isfinite(each)
             else node_of(values.notnull() & (each < 0))
             for each in edges
         ]
         if grouper.include_lowest and np.isfinite(edges[0]):
             tests[0] = node_of(values >= edges[0])
-        passed = functions.balanced(np.add, [functions.astype(each, int) for each in tests])
+        passed = cellwise.balanced(np.add, [cellwise.astype(each, int) for each in tests])
         return Grouping(xr.Variable([f"{name}_bins"], labels, key.attrs), xr.Variable(key.dims, Deferred(passed)) - 1)
     if not isinstance(grouper, UniqueGrouper) or grouper.labels is not None:
         return None
@@ -93,7 +93,7 @@ def _numbered(codes: xr.Variable, held: Any) -> xr.Variable:
     """Closes the gaps between classes."""
     starts = np.flatnonzero(np.diff(held) > 1) + 1
     skipped = [node_of((codes >= held[each]) * (held[each] - held[each - 1] - 1)) for each in starts]
-    return codes - xr.Variable(codes.dims, Deferred(functions.balanced(np.add, skipped))) if skipped else codes
+    return codes - xr.Variable(codes.dims, Deferred(cellwise.balanced(np.add, skipped))) if skipped else codes
 
 
 def _keys(groupings: list[Grouping], sizes: Mapping[Any, int]) -> dict[Hashable, Key]:

@@ -34,7 +34,7 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
         if (result := methods.BY_NAME[name](*arguments, **options)) is not NotImplemented:
             return result
     # xarray cannot do some things with chunked arrays. Keys and indexers are then computed first, or else all.
-    attempts = (
+    attempts: tuple[Callable[[], Any], ...] = (
         lambda: take(*arguments, **options),
         lambda: take(first, *mapped(loaded, others), **mapped(loaded, options)),
         lambda: take(*mapped(loaded, arguments), **mapped(loaded, options)),

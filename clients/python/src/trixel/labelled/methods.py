@@ -9,14 +9,14 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from trixel.lazy import functions, graph
+from trixel.lazy import cellwise, graph, reductions
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Key, Node, Scanned
 from trixel.query.aggregates import METHODS
 
 
 def node_of(x: xr.DataArray | xr.Variable) -> Node:
-    return x.data.node if isinstance(x.data, Deferred) else functions.node_of(x.data)
+    return x.data.node if isinstance(x.data, Deferred) else cellwise.node_of(x.data)
 
 
 def _each(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -45,13 +45,13 @@ def reduced_variable(
     skips, least = options.pop("skipna", True), options.pop("min_count", 0)
     node, axes = node_of(x), x.get_axis_num(dims)
     function = name if name in ("count", "any", "all") or not skips else f"nan{name}"
-    reduction = functions.quantiles if name == "quantile" else functions.reduction
+    reduction = reductions.quantiles if name == "quantile" else reductions.reduction
     if (found := reduction(function, node, axis=axes, keys=list(keys.values()), **options)) is NotImplemented:
         return found
     if least and skips and node.dtype.kind == "f":
-        count = functions.reduction("count", node, axes, keys=list(keys.values()))
-        found = functions.where(functions.cellwise(np.less, count, least), np.nan, found)
-    first = ["quantile"] * np.ndim(options.get("q"))
+        count = reductions.reduction("count", node, axes, keys=list(keys.values()))
+        found = cellwise.where(cellwise.cellwise(np.less, count, least), np.nan, found)
+    first = ["quantile"] * np.ndim(options.get("q", 0))
     return xr.Variable([*first, *(each for each in x.dims if each not in dims), *keys], Deferred(found))
 
 
@@ -168,7 +168,7 @@ def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **opti
         at = labels.where(y.notnull()).transpose(*y.dims)
         node = graph.reduced("slope", [node_of(y), node_of(at)], [y.get_axis_num(dim)], float)
         slope = xr.Variable([each for each in y.dims if each != dim], Deferred(node))
-        both = xr.Variable.concat([slope, y.mean(dim) - slope * at.mean(dim)], "degree")
+        both = xr.Variable.concat([slope, y.mean([dim]) - slope * at.mean([dim])], "degree")
         found[f"{name}_polyfit_coefficients" if name else "polyfit_coefficients"] = both
     coords = {name: each for name, each in x.coords.items() if name in x.dims and name != dim}
     return xr.Dataset(found, coords | {"degree": [1, 0]}, x.attrs)

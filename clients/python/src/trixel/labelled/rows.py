@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 
 from trixel import cells, times
@@ -39,9 +40,8 @@ def fetched(job: Lazy[Any], lacking: str | None, max_bytes: int) -> xr.DataArray
     try:
         if query.shape.is_swath:
             edges = [round(each * MICRO) for each in box.region(None).values()]
-            data = cells.rows(
-                coverage.catalog, description, names, cells.window_of(*([span] if span else []), region=edges), limit
-            )
+            window = cells.window_of(span, edges) if span else cells.window_of(region=edges)
+            data = cells.rows(coverage.catalog, description, names, window, limit)
         else:
             data = cells.lazy(coverage.catalog, description.name, description)[sorted(names)]
             data = data.isel(time=slice(*description.steps(names).searchsorted(span))) if span else data
@@ -63,7 +63,7 @@ def fetched(job: Lazy[Any], lacking: str | None, max_bytes: int) -> xr.DataArray
         ) from None
     found = {name: _of_entry(entry, data, query.shape) for name, entry in query.entries.items()}
     if isinstance(job, QueryArray) and job._is_time():
-        return data.time
+        return data["time"]
     result = xr.Dataset(found, data.coords, data.attrs | {"snapshot": coverage.catalog.version})
     return result[job.name].assign_attrs(snapshot=coverage.catalog.version) if isinstance(job, QueryArray) else result
 
@@ -108,7 +108,7 @@ def _positions(labels: xr.DataArray, pick: Expression) -> Any:
     ):
         return slice(None)
     if labels.dtype.kind in "fiu" and isinstance(pick, Level | Number):
-        found = labels.to_index().get_indexer(list(pick.values) if isinstance(pick, Level) else [pick.value])
+        found = labels.to_index().get_indexer(pd.Index(pick.values if isinstance(pick, Level) else [pick.value]))
         return found if isinstance(pick, Level) else found[0]
     raise bad_job(f"Fetch these cells first, with store.rows or store.cells, and then select along '{labels.name}'.")
 

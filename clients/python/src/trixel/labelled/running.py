@@ -1,6 +1,6 @@
 """The ways to run values that have a graph, and no spelling of a job's own."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
@@ -11,18 +11,19 @@ import xarray as xr
 from trixel import times
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import PinnedCoverage
-from trixel.errors import bad_job
+from trixel.errors import Refused, bad_job
 from trixel.jobs import Submission
 from trixel.labelled.methods import node_of
 from trixel.labelled.sources import nodes_in
-from trixel.lazy import evaluation, graph
-from trixel.lazy.evaluation import Plan, Run
+from trixel.lazy import evaluation, graph, plans, tables
+from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, View
 from trixel.lazy.lowering import LackingError, Lowering
-from trixel.lazy.places import Placed, Source, wrapped
+from trixel.lazy.places import GRID, Placed, Source, wrapped
 from trixel.query.area import MICRO
-from trixel.query.expression import Expression, Level, rewrite
-from trixel.query.frames import CYCLES, Reduction
+from trixel.query.compiler import named_entries
+from trixel.query.expression import NULL, Expression, Level, Number, call, rewrite
+from trixel.query.frames import CYCLES, Classes, Reduction, public_name
 from trixel.query.model import Query
 
 
@@ -53,8 +54,8 @@ def computed(plain: Any, max_bytes: int) -> Any:
 
 def explained(plain: Any) -> dict[str, Any]:
     """The command's JSON, summed over the jobs, and what is left to this machine."""
-    plan = Plan(nodes_in(plain))
-    jobs = [Submission(plan.catalog, query, is_finished=False) for query, _ in plan.batches() if plan.catalog]
+    plan = plans.Plan(nodes_in(plain))
+    jobs = [Submission(plan.catalog, query) for query, _ in plan.batches() if plan.catalog]
     parts = [each.explain() for each in jobs]
     found: dict[str, Any] = {"snapshot": plan.catalog and plan.catalog.version, "snapshot_id": None} | next(
         iter(parts), {}
@@ -69,25 +70,49 @@ def explained(plain: Any) -> dict[str, Any]:
     }
 
 
-def as_job(plain: Any) -> Lazy[Any]:
-    """The one job whose result has these very values, dimensions and labels."""
-    arrays = dict(plain.data_vars) if isinstance(plain, xr.Dataset) else {plain.name or "value": plain}
-    if not (catalog := evaluation.catalog_of(*nodes_in(plain))):
-        raise bad_job("These values are in memory already, so no job gives them. Use store.ingest to store them.")
-    lowering, queries = Lowering(PinnedCoverage(catalog)), {}
-    for name, array in arrays.items():
+class OneJob:
+    """The job that gives a graph's values. Its result may reach further than they do, and numbers its classes."""
+
+    def __init__(self, plain: Any) -> None:
+        self._plain = plain
+        self._arrays = dict(plain.data_vars) if isinstance(plain, xr.Dataset) else {plain.name or "value": plain}
+        if not (catalog := plans.catalog_of(*nodes_in(plain))):
+            raise bad_job("These values are in memory already, so no job gives them. Use store.ingest to store them.")
+        self._catalog, lowering = catalog, Lowering(PinnedCoverage(catalog))
+        self._nodes = {name: _as_reduced(node_of(each)) for name, each in self._arrays.items()}
         try:
-            queries[str(name)] = _under_labels(lowering.placed(_as_reduced(node_of(array))), array)
+            self._placed = {name: lowering.placed(each) for name, each in self._nodes.items()}
         except LackingError as error:
-            raise bad_job(
-                f"The nodes cannot compute {error.operation} here, so this is not one job. Use compute()."
-            ) from None
-    if len(frames := {each.frame for each in queries.values()}) != 1:
-        raise bad_job("These variables have different cells or groups, so they are not one job. Take each alone.")
-    is_of_a_view = any(each.is_of_a_view for each in evaluation.sources_of(*nodes_in(plain)))
-    query = Query(frames.pop(), {name: each.entries["value"] for name, each in queries.items()})
-    kind = QueryDataset if isinstance(plain, xr.Dataset) else QueryArray
-    return kind(catalog if is_of_a_view else replace(catalog, snapshot=None), query)
+            message = f"The nodes cannot compute {error.operation} here, so this is not one job. Use compute()."
+            raise bad_job(message) from None
+
+    def _query(self, queries: Iterable[Query]) -> Query:
+        queries = list(queries)
+        if len(frames := {each.frame for each in queries}) != 1:
+            raise bad_job("These variables have different cells or groups, so they are not one job. Take each alone.")
+        return Query(
+            frames.pop(), {str(name): each.entries["value"] for name, each in zip(self._arrays, queries, strict=True)}
+        )
+
+    def submission(self) -> Submission:
+        """Its result in memory has the values' own labels."""
+        query = self._query(each.query for each in self._placed.values())
+
+        def finish(result: xr.Dataset) -> xr.Dataset:
+            found = {}
+            for (name, array), own in zip(self._arrays.items(), named_entries(query), strict=True):
+                values = evaluation.at_places(result[own], self._nodes[name], self._placed[name])
+                found[name] = array.copy(data=np.array(np.broadcast_to(values, array.shape)))
+            return xr.Dataset(found, attrs=result.attrs)
+
+        return Submission(self._catalog, query, finish=finish)
+
+    def spelled(self) -> Lazy[Any]:
+        """It is refused unless the job's own result can have the values' dimensions and labels."""
+        query = self._query(_under_labels(self._placed[name], each) for name, each in self._arrays.items())
+        is_of_a_view = any(each.is_of_a_view for each in plans.sources_of(*self._nodes.values()))
+        kind = QueryDataset if isinstance(self._plain, xr.Dataset) else QueryArray
+        return kind(self._catalog if is_of_a_view else replace(self._catalog, snapshot=None), query)
 
 
 def _as_reduced(node: Node) -> Node:
@@ -96,37 +121,45 @@ def _as_reduced(node: Node) -> Node:
 
 
 def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
-    """Its loops and classes take the names of xarray's dimensions."""
-    frame, names = placed.query.frame, {}
+    """Its loops and classes take the names of xarray's dimensions, and its classes their labels too."""
+    frame, names, along = placed.query.frame, {}, {}
     assert isinstance(frame, Reduction)
+    classes = {each.name: each for each in frame.classes}
     for name, labels in placed.labels.items():
         axes = graph.varying(labels)
-        own = array[array.dims[axes[0]]] if len(axes) == 1 else None
-        if name in placed.domain:
-            found = (
-                own is not None
-                and own.name == name
-                and (times.millis_of(own) if name == "time" else (own.values * MICRO).round())
-            )
-            is_same = np.array_equal(wrapped(found) if name == "lon" else found, labels.ravel()) and labels.size == len(
-                placed.domain[name]
-            )
+        dim = along[name] = str(array.dims[axes[0]]) if len(axes) == 1 else public_name(name)
+        if len(axes) > 1 or dim not in array.coords and dim not in array.dims:
+            is_same = False
+        elif name in placed.domain:
+            own = array[dim].values
+            is_same = dim == name and labels.size == len(placed.domain[name])
+            if is_same:
+                own = times.millis_of(own) if name == "time" else (own * MICRO).round()
+                is_same = np.array_equal(wrapped(own.ravel()) if name == "lon" else own.ravel(), labels.ravel())
         elif name in CYCLES:
-            is_same = own is not None and own.name == CYCLES[name].name and np.array_equal(own, labels.ravel())
+            is_same = dim == public_name(name) and np.array_equal(array[dim].values.ravel(), labels.ravel())
+        elif name in classes:
+            own = array[dim].values.ravel()
+            if is_same := own.dtype.kind in "iuf" and np.array_equal(classes[name].members, labels.ravel()):
+                of = tables.table(own, [[tables.Field(classes[name].of, labels.ravel())]])
+                is_member = call(
+                    "and", call(">=", classes[name].of, Number(0)), call("<", classes[name].of, Number(len(own)))
+                )
+                classes[name] = Classes(dim, call("if", is_member, of, NULL), "values", tuple(own.tolist()))
         else:
-            level = next(each for each in frame.levels(placed.query.kept()) if each.dimension == name)
-            is_same = own is not None and np.array_equal(level.values, labels.ravel())
-            names[name] = str(own.name) if own is not None else name
-        if not is_same:
-            what = name if own is None else own.name
-            raise bad_job(
-                f"A job cannot label '{what}' as these values do. Use compute(), and store.ingest to keep the result."
-            )
+            level = next(each for each in placed.query.kept() if each.dimension == name)
+            names[name], is_same = dim, np.array_equal(level.values, array[dim].values.ravel())
+        if not is_same or (name in classes or name in names) and dim in GRID:
+            raise _unlabelled(dim)
+    if placed.gaps is not None or any(length > 1 and dim not in along.values() for dim, length in array.sizes.items()):
+        raise _unlabelled("every cell")
 
     def renamed(node: Expression) -> Expression:
         return replace(node, dimension=names.get(node.dimension, node.dimension)) if isinstance(node, Level) else node
 
-    classes = tuple(
-        replace(each, name=names.get(each.name, each.name), of=rewrite(each.of, renamed)) for each in frame.classes
-    )
-    return Query(replace(frame, classes=classes), {"value": rewrite(placed.query.entries["value"], renamed)})
+    frame = replace(frame, classes=tuple(replace(each, of=rewrite(each.of, renamed)) for each in classes.values()))
+    return Query(frame, {"value": rewrite(placed.query.entries["value"], renamed)})
+
+
+def _unlabelled(what: str) -> Refused:
+    return bad_job(f"A job cannot label {what} as these values do. Use compute(), and then to_netcdf or store.ingest.")

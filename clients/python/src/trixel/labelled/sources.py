@@ -13,7 +13,7 @@ from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import Catalog, Description, PinnedCoverage
 from trixel.errors import bad_job
-from trixel.lazy import evaluation, graph
+from trixel.lazy import graph, plans
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Index, Node, Values
 from trixel.lazy.places import Placed, Source, eastward, wrapped
@@ -85,7 +85,7 @@ class _Opened:
     def fetch(self, name: str, catalog: Catalog, index: Index) -> Values:
         axes = [f"axis{each}" for each in range(index[0].ndim)] if index else []
         picks = tuple(xr.Variable(axes, each).squeeze() for each in index)
-        return self.at(catalog)[name].variable[picks].set_dims(axes).values
+        return np.asarray(self.at(catalog)[name].variable[picks].set_dims(axes))
 
 
 def _placed(query: Query, like: xr.DataArray, may_move: bool) -> Placed:
@@ -104,7 +104,7 @@ def _placed(query: Query, like: xr.DataArray, may_move: bool) -> Placed:
 
 def on_cells_of(job: Lazy[Any], like: xr.DataArray | xr.Dataset) -> xr.DataArray | xr.Dataset | None:
     """Values that only a job can give, such as a match, under the labels of others on the same stored cells."""
-    query, sources = job._query, evaluation.sources_of(*nodes_in(like))
+    query, sources = job._query, plans.sources_of(*nodes_in(like))
     grid = {*["time"] * query.shape.has_time, *query.shape.space}
     if not (sources and grid <= {*like.coords} and all(like[name].size for name in grid)):
         return None
@@ -139,7 +139,7 @@ def _newest(catalog: Catalog, query: Query) -> str:
 def may_move(value: xr.DataArray | xr.Dataset) -> bool:
     """Whether its steps are means or sums that are stamped at their end."""
     return "time" in value.dims and any(
-        each.placed and each.placed.may_move for each in evaluation.sources_of(*nodes_in(value))
+        each.placed and each.placed.may_move for each in plans.sources_of(*nodes_in(value))
     )
 
 

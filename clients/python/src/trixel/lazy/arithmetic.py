@@ -72,7 +72,7 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     np.isfinite: lambda x: call("not", call("missing", x)),
     np.logical_xor: lambda x, y: logic.applied("!=", logic.truth(x), logic.truth(y)),
 }
-_OF_BOOLEANS = {
+_OF_BOOLEANS: dict[Any, Any] = {
     **dict.fromkeys((np.bitwise_and, np.multiply), np.logical_and),
     **dict.fromkeys((np.bitwise_or, np.add), np.logical_or),
     np.invert: np.logical_not,

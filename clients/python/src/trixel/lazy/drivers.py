@@ -28,7 +28,7 @@ class Driver(NamedTuple):
 
 def as_driver(placed: Placed, argument: Node, pooled: Collection[int], lagged: bool) -> Driver:
     labels = {name: placed.labels[name] for name in placed.domain}
-    unfit, taken = set(), {}
+    unfit, taken = set(), dict[int, str]()
     for name, own in labels.items():
         if not (axes := varying(own)):
             continue

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint, list_chunkmanagers
 
-from trixel.lazy import evaluation, functions, graph
+from trixel.lazy import cellwise, evaluation, functions, graph, moves, plans
 from trixel.lazy.graph import Node, Opaque, Values
 
 
@@ -39,10 +39,10 @@ class Deferred(NDArrayOperatorsMixin):
         if method == "__call__" and ufunc.nout == 1 and not ufunc.signature and options.keys() <= {"out"}:
             (target,) = options.get("out", [None])
             if target is None or isinstance(target, Deferred):
-                result = functions.cellwise(ufunc, *_recorded(operands))
+                result = cellwise.cellwise(ufunc, *_recorded(operands))
                 if target is None:
                     return Deferred(result)
-                target.node = functions.astype(result, target.dtype)
+                target.node = cellwise.astype(result, target.dtype)
                 return target
         return _at_once(getattr(ufunc, method), operands, options)
 
@@ -54,7 +54,7 @@ class Deferred(NDArrayOperatorsMixin):
         return _at_once(function, arguments, options)
 
     def __getitem__(self, key: Any) -> Deferred:
-        return Deferred(functions.indexed(self.node, _recorded(key if isinstance(key, tuple) else (key,))))
+        return Deferred(moves.indexed(self.node, _recorded(key if isinstance(key, tuple) else (key,))))
 
     def __setitem__(self, key: Any, value: Any) -> None:
         key = _replaced(key, np.asarray)
@@ -63,10 +63,10 @@ class Deferred(NDArrayOperatorsMixin):
             (values := values.copy())[key] = value
             return values
 
-        self.node = Opaque(self.shape, self.dtype, (self.node, functions.node_of(_recorded(value))), assigned)
+        self.node = Opaque(self.shape, self.dtype, (self.node, cellwise.node_of(_recorded(value))), assigned)
 
     def astype(self, dtype: Any, **_: Any) -> Deferred:
-        return Deferred(functions.astype(self.node, dtype))
+        return Deferred(cellwise.astype(self.node, dtype))
 
     def reshape(self, *shape: Any) -> Any:
         return np.reshape(self, shape[0] if len(shape) == 1 else shape)
@@ -113,7 +113,7 @@ class Deferred(NDArrayOperatorsMixin):
         return self._repr_inline_(0)
 
     def _repr_inline_(self, width: int) -> str:
-        return f"<lazy values{evaluation.origin_of(self.node)}>"
+        return f"<lazy values{plans.origin_of(self.node)}>"
 
 
 def _replaced(value: Any, change: Callable[[Any], Any]) -> Any:
@@ -147,7 +147,7 @@ class _Manager(ChunkManagerEntrypoint[Any]):
         return tuple((length,) for length in shape)
 
     def from_array(self, data: Any, chunks: Any, **_: Any) -> Deferred:
-        return Deferred(functions.node_of(data))
+        return Deferred(cellwise.node_of(data))
 
     def compute(self, *data: Any, **_: Any) -> tuple[Any, ...]:
         values = iter(evaluation.computed([each.node for each in data if isinstance(each, Deferred)]))

@@ -78,7 +78,7 @@ def positions_in(domain: Values, labels: Values) -> Values:
 
 
 def wrapped(microdegrees: Values) -> Values:
-    return (microdegrees + HALF_TURN) % TURN - HALF_TURN
+    return np.asarray((microdegrees + HALF_TURN) % TURN - HALF_TURN)
 
 
 def eastward(longitudes: Values) -> Values:
