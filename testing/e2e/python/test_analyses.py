@@ -120,7 +120,7 @@ def test_an_analysis_agrees_with_xarray(store, data, name):
     xr.testing.assert_allclose(result.reset_coords(drop=True), expected.reset_coords(drop=True), rtol=1e-12, atol=1e-12)
     opened = lazy.open()
     xr.testing.assert_equal(opened[result.name] if isinstance(lazy, tx.Array) else opened, result)
-    assert {*lazy.dims} == {*opened.dims}
+    assert {*lazy.dims} == {*next(iter(opened.values())).dims}
     assert all(np.array_equal(np.unique(values), np.unique(result[name])) for name, values in lazy.coords.items())
     assert dataset in lazy._repr_html_() or "stage" in lazy._repr_html_()
 

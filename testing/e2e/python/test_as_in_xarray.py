@@ -198,7 +198,7 @@ def test_longitudes_keep_their_labels_from_memory_and_from_a_file(store, cluster
         ("x.where(~x).count()", "needs conditions"),
         ("x.where(x | (x > 1)).count()", "needs conditions"),
         ("(x.sel(lat=40).groupby('time.month') - x.groupby('time.month').mean()).count()", "differ along 'lat'"),
-        ("(x.groupby('time.month') - d.groupby('time.month').mean()).count()", "differ along 'lat'"),
+        ("(x - d).count()", "share no label"),
     ],
 )
 def test_what_would_differ_is_refused(store, formula, message):

@@ -1,11 +1,10 @@
-"""Random chains of selections, masks and reductions give xarray's answer. Only one that selects nothing is refused."""
+"""Random chains of selections, masks and reductions give xarray's answer."""
 
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
 
-import trixel as tx
 from harness.notebook_data import grid
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::trixel.CoverageWarning")
@@ -26,10 +25,6 @@ def data():
         return both.assign_coords(lat=both.lat.copy(data=lat), lon=both.lon.copy(data=lon))
 
     return {name: mixed(*axes) for name, axes in AXES.items()}
-
-
-def as_results_are(dataset):
-    return dataset.sortby(["lat", "lon"])
 
 
 def draw_selection(x, random):
@@ -73,17 +68,16 @@ def test_random_chains_agree_with_xarray(store, data, random, job_count, name):
 
     random = random.spawn(len(AXES))[list(AXES).index(name)]
     for _ in range(2 * job_count):
-        x, chain = as_results_are(data[name]), []
+        x, chain = data[name], []
         while x.dims and all(x.sizes.values()) and len(chain) < random.integers(3, 8):
             chain.append(draw_step(x, random))
             x = eval(chain[-1], IN_XARRAY | {"x": x})
         print(chain)
         if not all(x.sizes.values()):
-            with pytest.raises(tx.Refused):
-                run(store[name], chain)
+            assert not all(run(store[name], chain).sizes.values())
             continue
         found, wanted = run(store[name], chain).reset_coords(drop=True), x
         wanted = wanted.assign_coords({each: x[each].astype(str).astype(float) for each in {"lat", "lon"} & {*x.dims}})
-        if "lon" in found.dims:
-            found, wanted = (each.assign_coords(lon=each.lon % 360) for each in (found, wanted))
+        if "lat" in wanted.dims:
+            found, wanted = found.sortby("lat"), wanted.sortby("lat")
         xr.testing.assert_allclose(found, wanted, rtol=1e-9, atol=1e-9, check_dim_order=False)

@@ -74,6 +74,7 @@ def draw_step(x, random):
     some = random.permutation(length)[: few + 1].tolist()
     way = pick("max", "min", "mean", "mean", "sum", "sum", "count", "std", "median")
     option = "" if way == "count" else pick("", "", "", "skipna=False")
+    method = pick("'linear'", "'nearest'")
     dims = sorted({dim, other})
     kinds = [
         [
@@ -108,12 +109,14 @@ def draw_step(x, random):
             f"x - x.shift({dim}={pick(few, -few)})",
             f"x.roll({dim}={few})",
             f"x.diff('{dim}')",
-            f"x.cumsum('{dim}')",
+            f"x.{pick('cumsum', 'cumsum', 'interpolate_na')}('{dim}')",
+            f"x.cumulative('{dim}').{pick('max', 'mean')}()",
+            f"x.rolling(time={few + 8}, center={pick(True, False)}, min_periods={pick(None, 2)}).{way}()",
             f"x.{pick('ffill', 'ffill', 'bfill')}('{dim}', {pick(None, few)})",
             f"x.rolling({dim}={few + 1}, center={pick(True, False)}, min_periods={pick(None, 1)}).{way}()",
             f"x.coarsen({dim}={few + 1}, boundary='{pick('trim', 'pad')}').{way}()",
             f"x.{pick('differentiate', 'integrate')}('{dim}'{', datetime_unit=chr(68)' * (dim == 'time')})",
-            f"x.interp({dim}=x.{dim}.values[:-1] + (x.{dim}.values[1:] - x.{dim}.values[:-1]) / 4)",
+            f"x.interp({dim}=x.{dim}.values[:-1] + (x.{dim}.values[1:] - x.{dim}.values[:-1]) / 4, method={method})",
         ],
     ]
     if "time" in x.dims:
@@ -125,6 +128,7 @@ def draw_step(x, random):
                 f"x.groupby({key}).{way}({option})",
                 f"x.groupby({key}) - x.groupby({key}).mean()",
                 f"x.resample(time='{period}').map(lambda g: g.max('time') - g.min('time'))",
+                f"x.resample(time='{period}').{pick('first', 'last', 'cumsum')}()",
                 f"x.sel(time=x.time.dt.day % 4 != {few})",
             ]
         ] * 2

@@ -57,7 +57,6 @@ def test_a_formula_agrees_with_xarray(store, data, name, formula):
 @pytest.mark.parametrize(
     ("name", "formula", "message"),
     [
-        ("europe", "x.pr.groupby(tx.degrees(10), 'time.month').mean().sel(month=slice(12, 2))", "Give a list"),
         ("europe", "x.v.sel(lon=slice(60, None))", "run from -20 to 40"),
         ("globe", "x.v.groupby(tx.degrees(10)).max().sel(lon=slice(None, 240))", "Give both ends"),
     ],

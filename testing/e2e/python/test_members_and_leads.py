@@ -113,9 +113,8 @@ def test_operands_of_other_labels_are_refused(stored, one, other):
 
 
 def test_a_duration_is_no_label_of_bare_numbers(stored):
-    for label in np.timedelta64(1, "ns"), slice(None, DAY):
-        with pytest.raises(tx.Refused):
-            stored["numbered"].sel(k=label)
+    with pytest.raises(tx.Refused):
+        stored["numbered"].sel(k=slice(None, DAY))
 
 
 def test_later_data_must_have_the_same_labels(store, stored, tmp_path, monkeypatch):

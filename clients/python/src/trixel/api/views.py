@@ -27,12 +27,15 @@ class Summary(NamedTuple):
     sections: dict[str, dict[str, str]]
 
 
-def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
-    levels = as_in_xarray.levels_of(query, PinnedCoverage(catalog))
-    found: dict[str, Any] = {
-        name: labels_of(level) if level.regions else level.meaning.coordinate(name, level.values)
-        for name, level in levels.items()
+def level_coordinates(catalog: Catalog, query: Query) -> dict[str, xr.Variable]:
+    return {
+        name: xr.Variable(name, labels_of(level)) if level.regions else level.meaning.coordinate(name, level.values)
+        for name, level in as_in_xarray.levels_of(query, PinnedCoverage(catalog)).items()
     }
+
+
+def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
+    found: dict[str, Any] = dict(level_coordinates(catalog, query))
     if "trixel" in query.dimensions():
         return xr.Coordinates(found)
     cells, shape = query.on_cells()[0], query.shape

@@ -169,6 +169,9 @@ def _method(name: str) -> Callable[..., Any]:
                 first, *others = options.items()
                 return self.assign(*arguments, **dict([first])).assign(**dict(others))
             arguments, options = mapped(lambda each: each(self) if callable(each) else each, [arguments, options])
+        if name in ("map", "apply") and isinstance(self, GroupBy) and arguments:
+            function = arguments[0]
+            arguments = (lambda each, *others, **more: _bare(function(_shaped(each), *others, **more)), *arguments[1:])
         if name == "agg":
             options = {key: partial(_entry, each) if callable(each) else each for key, each in options.items()}
 
@@ -424,9 +427,14 @@ class GroupBy(_Operators):
     def __init__(self, grouped: Any, job: Any, values: Any = None, plain: Callable[[], Any] | None = None) -> None:
         self._grouped, self._job, self._values, self._plain = grouped, job, values, plain or (lambda: grouped)
 
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """`apply_ufunc` knows groups by their class."""
+        return type(self if self._grouped is None else self._grouped)
+
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):
-            raise AttributeError(name)
+            return getattr(self._grouped, name)
         if name in groups.REDUCTIONS and self._grouped is not None:
             return partial(self._reduced, name)
         if name in _OWN or (self._grouped is None and hasattr(self._job, name)):

@@ -14,7 +14,7 @@ from trixel.lazy import cellwise, graph
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Key
 
-REDUCTIONS = ("count", "sum", "mean", "min", "max", "var", "std", "median", "quantile", "any", "all")
+REDUCTIONS = ("count", "sum", "mean", "min", "max", "var", "std", "median", "quantile", "any", "all", "first", "last")
 _MAX_CLASSES = 100_000
 
 
@@ -58,13 +58,14 @@ def of_lazy_key(x: Any, method: str, arguments: Sequence[Any], options: dict[str
         return None
     xr.align(x, key, join="exact", copy=False)
     name, values = key.name or "group", key.variable
-    if (
-        isinstance(grouper, BinGrouper)
-        and not isinstance(grouper.bins, int | np.integer)
-        and not isinstance(grouper.bins, pd.IntervalIndex)
-    ):
-        edges = np.asarray(grouper.bins, float)
-        sample = xr.DataArray(np.nan_to_num((edges[1:] + edges[:-1]) / 2), name=name)
+    if isinstance(grouper, BinGrouper) and not isinstance(grouper.bins, pd.IntervalIndex):
+        if isinstance(grouper.bins, int | np.integer):
+            ends = xr.Dataset({"low": values.min(), "high": values.max()}).compute().to_dataarray().values
+            edges = pd.cut(ends, int(grouper.bins), right=grouper.right, retbins=True)[1]
+        else:
+            edges = np.asarray(grouper.bins, float)
+            ends = np.nan_to_num((edges[1:] + edges[:-1]) / 2)
+        sample = xr.DataArray(ends, name=name)
         labels = grouper.factorize(sample).full_index
         passes = np.greater if grouper.right else np.greater_equal
         tests = [
@@ -111,6 +112,8 @@ def _cells_in(groupings: list[Grouping]) -> xr.Variable:
 
 
 def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    if name in ("first", "last") and (arguments or any(each.labels.size >= each.codes.size for each in groupings)):
+        return NotImplemented
     options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
     grouped, dim = list(dict.fromkeys(name for each in groupings for name in each.codes.dims)), options.pop("dim", None)
     dims = grouped if dim is None else list(x.dims) if dim is ... else [dim] if isinstance(dim, str) else list(dim)

@@ -60,7 +60,7 @@ def loaded(x: Any) -> Any:
 def _check_overlap(result: Any, operands: Sequence[Any]) -> None:
     grids = [each for each in operands if isinstance(each, xr.DataArray | xr.Dataset)]
     for name in result.dims if isinstance(result, xr.DataArray | xr.Dataset) else ():
-        lengths = [each.sizes[name] for each in grids if name in each.indexes]
+        lengths = [each.sizes[name] for each in grids if name in each.indexes and name in each.dims]
         if result.sizes[name] == 0 and len(lengths) > 1 and all(lengths):
             raise bad_job(
                 f"The operands differ along '{name}', and share no label there. Only equal labels align. Put one on"
@@ -79,12 +79,15 @@ def reduced(
     if isinstance(grouped, Weighted) and name == "mean":
         if (result := methods.weighted_mean(x, grouped.weights, *arguments, **options)) is not NotImplemented:
             return result
+    if isinstance(grouped, Rolling) and not arguments and sources.nodes_in(x):
+        if (result := methods.rolled(grouped, name, options)) is not NotImplemented:
+            return result
     # These libraries would need the cells.
     with xr.set_options(use_numbagg=False, use_bottleneck=False, use_flox=False):
         result = getattr(plain(), name)(*arguments, **options)
     if isinstance(grouped, Coarsen) and not arguments:
         return methods.coarsened(result, grouped, name, options)
-    return methods.rolled(result, grouped) if isinstance(grouped, Rolling) else result
+    return result
 
 
 @cache

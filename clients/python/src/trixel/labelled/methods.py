@@ -11,7 +11,8 @@ import xarray as xr
 
 from trixel.lazy import cellwise, graph, reductions
 from trixel.lazy.duck import Deferred
-from trixel.lazy.graph import Key, Node, Scanned
+from trixel.lazy.graph import Key, Node
+from trixel.lazy.windows import Span, rolling_reduction
 from trixel.query.aggregates import METHODS
 
 
@@ -45,7 +46,9 @@ def reduced_variable(
     skips, least = options.pop("skipna", True), options.pop("min_count", 0)
     node, axes = node_of(x), x.get_axis_num(dims)
     function = name if name in ("count", "any", "all") or not skips else f"nan{name}"
-    reduction = reductions.quantiles if name == "quantile" else reductions.reduction
+    reduction: Any = reductions.quantiles if name == "quantile" else reductions.reduction
+    if name in ("first", "last"):
+        reduction = reductions.ends if skips else lambda *_, **__: NotImplemented
     if (found := reduction(function, node, axis=axes, keys=list(keys.values()), **options)) is NotImplemented:
         return found
     if least and skips and node.dtype.kind == "f":
@@ -71,8 +74,7 @@ def _filled(x: Any, dim: Hashable, limit: int | None, step: int) -> Any:
     ordered = x.variable.isel({dim: slice(None, None, step)})
 
     def forward(own: xr.Variable) -> xr.Variable:
-        node = node_of(own)
-        return xr.Variable(own.dims, Deferred(Scanned(node.shape, node.dtype, (node,), "ffill", own.dims.index(dim))))
+        return xr.Variable(own.dims, Deferred(reductions.scan("ffill", node_of(own), own.dims.index(dim))))
 
     result = forward(ordered)
     if limit is not None:
@@ -103,7 +105,7 @@ def _interp(
 ) -> Any:
     names = {**(coords or {}), **targets}.keys() & {*x.dims}
     if (
-        method != "linear"
+        method not in ("linear", "nearest")
         or kwargs
         or x.ndim < 2
         or not all(name in x.indexes and x.indexes[name].is_unique and x.sizes[name] > 1 for name in names)
@@ -129,6 +131,10 @@ def _interp(
         if not rest:
             return x.variable.isel(picks)
         *sides, share = neighbours[rest[0]]
+        if method == "nearest":
+            return interpolated({**picks, rest[0]: sides[0].where(share <= 0.5, sides[1])}, rest[1:]).where(
+                share.notnull()
+            )
         low, high = (interpolated({**picks, rest[0]: each}, rest[1:]) for each in sides)
         return low + (high - low) * share
 
@@ -197,19 +203,39 @@ def coarsened(result: Any, coarsen: Any, name: str, options: dict[str, Any]) -> 
     return with_values(result, coarsen.obj, values)
 
 
-def rolled(result: Any, rolling: Any) -> Any:
-    """Says outright where a window is too short. A job need then not visit steps past the end of its data."""
-
-    def values(own: xr.DataArray, x: xr.DataArray) -> Any:
-        if own.dtype.kind != "f" or {*rolling.dim} - {*x.dims}:
+def rolled(rolling: Any, name: str, options: dict[str, Any]) -> Any:
+    x, keeps = rolling.obj, options.get("keep_attrs") is not False
+    arrays = dict(x.data_vars) if isinstance(x, xr.Dataset) else {None: x}
+    if name not in reductions.OF_TERMS or options.keys() - {"keep_attrs", "ddof"}:
+        return NotImplemented
+    found = {}
+    for key, each in arrays.items():
+        if each.dtype.kind not in "biuf" or {*rolling.dim} - {*each.dims}:
             return NotImplemented
-        count = xr.Variable((), 1)
-        for dim, width, is_centred in zip(rolling.dim, rolling.window, rolling.center, strict=True):
-            last = np.arange(x.sizes[dim]) + is_centred * ((width - 1) // 2)
-            count = count * xr.Variable([dim], last.clip(max=x.sizes[dim] - 1) - (last - width + 1).clip(0) + 1)
-        return own.variable.where(count >= rolling.min_periods) if len(rolling.dim) == 1 else NotImplemented
+        sizes = zip(rolling.dim, rolling.window, rolling.center, strict=True)
+        spans = [
+            Span(each.dims.index(dim), width // 2 if is_centred else width - 1, (width - 1) // 2 * is_centred)
+            for dim, width, is_centred in sizes
+        ]
+        node = rolling_reduction(
+            name, node_of(each), spans, rolling.min_periods, options.get("ddof", 0), is_of_time=rolling.dim == ["time"]
+        )
+        if node is None:
+            return NotImplemented
+        found[key] = Deferred(node)
+    result = x.copy(data=found if isinstance(x, xr.Dataset) else found[None])
+    return result if keeps else result.drop_attrs(deep=False)
 
-    return with_values(result, rolling.obj, values)
+
+def _gaps_interpolated(x: Any, dim: Any = None, method: str = "linear", **options: Any) -> Any:
+    if method != "linear" or options.keys() - {"keep_attrs"} or not isinstance(x, xr.DataArray) or x.dtype.kind != "f":
+        return NotImplemented
+    if dim not in x.indexes or not (x.indexes[dim].is_monotonic_increasing and x.indexes[dim].is_unique):
+        return NotImplemented
+    at = xr.DataArray(as_numbers(x[dim].values, x[dim].values[0]), dims=[dim])
+    known = at.where(x.notnull()).transpose(*x.dims)
+    low, high, start, end = (_filled(each, dim, None, step) for each in (x, known) for step in (1, -1))
+    return x.copy(data=x.where(x.notnull(), low + (high - low) / (end - start) * (at - start)).data)
 
 
 BY_NAME: dict[str, Callable[..., Any]] = {
@@ -217,6 +243,7 @@ BY_NAME: dict[str, Callable[..., Any]] = {
     "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
     "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
     "interp": _interp,
+    "interpolate_na": _gaps_interpolated,
     "polyfit": _polyfit,
     "where": _where,
     "chunk": lambda x, *_, **__: x.copy(deep=False),

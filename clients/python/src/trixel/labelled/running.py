@@ -19,7 +19,7 @@ from trixel.lazy import evaluation, graph, plans, tables
 from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, View
 from trixel.lazy.lowering import LackingError, Lowering
-from trixel.lazy.places import GRID, Placed, Source, wrapped
+from trixel.lazy.places import GRID, Placed, wrapped
 from trixel.query.area import MICRO
 from trixel.query.compiler import named_entries
 from trixel.query.expression import NULL, Expression, Level, Number, call, rewrite
@@ -78,7 +78,7 @@ class OneJob:
         self._arrays = dict(plain.data_vars) if isinstance(plain, xr.Dataset) else {plain.name or "value": plain}
         if not (catalog := plans.catalog_of(*nodes_in(plain))):
             raise bad_job("These values are in memory already, so no job gives them. Use store.ingest to store them.")
-        self._catalog, lowering = catalog, Lowering(PinnedCoverage(catalog))
+        self._catalog, lowering = catalog, Lowering(PinnedCoverage(catalog), is_last_resort=True)
         self._nodes = {name: _as_reduced(node_of(each)) for name, each in self._arrays.items()}
         try:
             self._placed = {name: lowering.placed(each) for name, each in self._nodes.items()}
@@ -116,8 +116,7 @@ class OneJob:
 
 
 def _as_reduced(node: Node) -> Node:
-    is_stored = isinstance(node, View) and isinstance(node.source, Source)
-    return Reduced(node.shape, node.dtype, (node,), "max", (), (), {}) if is_stored else node
+    return node if isinstance(node, View) and isinstance(node.source, Reduced) else graph.each_alone(node)
 
 
 def _under_labels(placed: Placed, array: xr.DataArray) -> Query:

@@ -109,13 +109,13 @@ def on_cells_of(job: Lazy[Any], like: xr.DataArray | xr.Dataset) -> xr.DataArray
     if not (sources and grid <= {*like.coords} and all(like[name].size for name in grid)):
         return None
     pinned = job._catalog if job._catalog.snapshot else replace(job._catalog, snapshot=_newest(job._catalog, query))
-    levels = job.coords if query.levels() else xr.Coordinates()
+    levels = views.level_coordinates(job._catalog, query)
     coords: dict[Hashable, Any] = {name: like[name].variable for name in like.coords if name in grid}
     variables = {}
     for name, entry in query.entries.items():
         own = replace(query, entries={name: entry})
         array = QueryArray(job._catalog, own)
-        coords |= {each: levels[each].variable for each in own.levels()}
+        coords |= {each: levels[each] for each in own.levels()}
         labels = {each: value for each, value in coords.items() if each in grid or each in own.levels()}
         blank = xr.DataArray(
             np.broadcast_to(np.nan, [labels[each].size for each in own.dimensions()]), labels, own.dimensions()

@@ -80,6 +80,10 @@ _OF_BOOLEANS: dict[Any, Any] = {
 }
 
 
+def of_numbers(function: Any, *arguments: Expression) -> Expression:
+    return call("+", *arguments) if function is np.add else _FORMULAS[function](*arguments)
+
+
 def formula(step: Cellwise, arguments: list[Expression]) -> Expression | None:
     function, kinds = step.function, {each.dtype.kind for each in step.arguments}
     if not {step.dtype.kind, *kinds} <= {*"biuf"}:
@@ -93,10 +97,8 @@ def formula(step: Cellwise, arguments: list[Expression]) -> Expression | None:
         return _whole_part(arguments[0]) if step.dtype.kind == "i" and kinds == {"f"} else arguments[0]
     if kinds == {"b"}:
         function = _OF_BOOLEANS.get(function, function)
-    elif function is np.add:
-        return call("+", *arguments)
     elif function in (np.bitwise_or, np.invert) or (
         function is np.bitwise_and and not isinstance(arguments[1], Number)
     ):
         return None
-    return _FORMULAS[function](*arguments) if function in _FORMULAS else None
+    return of_numbers(function, *arguments) if function in _FORMULAS else None

@@ -78,6 +78,8 @@ def is_ever_nan(x: Node) -> bool:
         case Cellwise(function=np.where, arguments=[Cellwise(arguments=[Cellwise() as test]) as known, value, other]):
             is_filled = (known.function, test.function, test.arguments[0]) == (np.logical_not, np.isnan, value)
             return not is_filled or is_ever_nan(other)
+        case Cellwise(function=np.where, arguments=[Cellwise(function=np.isnan) as test, other, value]):
+            return test.arguments[0] is not value or is_ever_nan(other)
         case Cellwise(function=graph.cast | np.multiply | np.add | np.subtract):
             return any(map(is_ever_nan, x.arguments))
     return True

@@ -26,14 +26,19 @@ class Driver(NamedTuple):
     rank: tuple[float, ...]
 
 
-def as_driver(placed: Placed, argument: Node, pooled: Collection[int], lagged: bool) -> Driver:
+def as_driver(placed: Placed, argument: Node, pooled: Collection[int]) -> Driver:
     labels = {name: placed.labels[name] for name in placed.domain}
     unfit, taken = set(), dict[int, str]()
     for name, own in labels.items():
         if not (axes := varying(own)):
             continue
+        if len(axes) == 2 and name == "time":
+            # Of windows, the visits follow the place that has the most cells.
+            short = min(axes, key=lambda each: labels[name].shape[each])
+            labels[name] = own = own.take([np.isnan(own).sum(sum(axes) - short).argmin()], short)
+            axes.remove(short)
         if len(axes) == 1 and np.isnan(own).any():
-            labels[name] = own = _completed(placed, name, argument, axes[0])
+            labels[name] = own = _completed(placed._replace(labels={name: own}), name, argument, axes[0])
         is_repeated = len(used(own)) < np.count_nonzero(~np.isnan(own))
         # Points that are only kept can be picked from the result's map.
         are_points = axes[0] not in pooled and {name, taken.get(axes[0], name)} == {*MAP}
@@ -45,7 +50,7 @@ def as_driver(placed: Placed, argument: Node, pooled: Collection[int], lagged: b
             taken[axes[0]] = name
     cells = math.prod(len(used(own)) for name, own in labels.items() if name not in unfit)
     source = placed.query.on_cells()[0].source
-    latest = np.nanmax(labels["time"], initial=-np.inf) if "time" in labels and lagged else 0
+    latest = np.nanmax(labels["time"], initial=-np.inf) if "time" in labels else 0
     is_whole = not any(np.isnan(each).any() for each in placed.labels.values())
     return Driver(placed, labels, frozenset(unfit), (cells, -len(unfit), isinstance(source, Stored), latest, is_whole))
 
@@ -167,7 +172,7 @@ def _offset(placed: Placed, driver: Driver, name: str) -> int | None:
     return int(offsets[0]) if len(offsets := used(found)) == 1 else None
 
 
-def restaged(placed: Placed, names: Collection[str], view: View, origin: Source) -> View:
+def restaged(placed: Placed, names: Collection[str], view: Node, origin: Source) -> View:
     """The same values from a stage in which some dimensions are levels. Any cell can then read any of those."""
     dimensions: Sequence[str] = sorted(placed.labels, key=lambda name: name not in GRID)
     labels = {name: used(placed.labels[name]) for name in dimensions}

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
+from xarray.core.indexing import ExplicitlyIndexed, IndexCallable
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint, list_chunkmanagers
 
 from trixel.lazy import cellwise, evaluation, functions, graph, moves, plans
@@ -31,7 +33,7 @@ class Deferred(NDArrayOperatorsMixin):
     T = property(np.transpose)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Values:
-        return np.asarray(evaluation.computed([self.node])[0], dtype)
+        return np.asarray(_computed([self.node])[0], dtype)
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: Any, **options: Any) -> Any:
         if any(hasattr(each, "dims") for each in operands):
@@ -44,7 +46,7 @@ class Deferred(NDArrayOperatorsMixin):
                     return Deferred(result)
                 target.node = cellwise.astype(result, target.dtype)
                 return target
-        return _at_once(getattr(ufunc, method), operands, options)
+        return _at_once(ufunc if method == "__call__" else getattr(ufunc, method), operands, options)
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, options: dict[str, Any]) -> Any:
         if known := functions.BY_NUMPYS.get(function):
@@ -116,6 +118,21 @@ class Deferred(NDArrayOperatorsMixin):
         return f"<lazy values{plans.origin_of(self.node)}>"
 
 
+def _computed(nodes: list[Node]) -> list[Values]:
+    """Within one of xarray's methods, cells are wanted only to be computed on, unless it is there to give them."""
+    operation = graph.operation.get()
+    is_answer = operation is None or operation.startswith(("to_", "as_numpy", "item"))
+    return evaluation.computed(nodes, None if is_answer else operation)
+
+
+class _Lookup(Deferred, ExplicitlyIndexed):
+    """xarray picks from an array by lazy positions only if it does its own indexing, as for `idxmax`."""
+
+    @property
+    def vindex(self) -> IndexCallable:
+        return IndexCallable(lambda key: self[key.tuple])
+
+
 def _replaced(value: Any, change: Callable[[Any], Any]) -> Any:
     if type(value) in (list, tuple):
         return type(value)(_replaced(each, change) for each in value)
@@ -147,17 +164,24 @@ class _Manager(ChunkManagerEntrypoint[Any]):
         return tuple((length,) for length in shape)
 
     def from_array(self, data: Any, chunks: Any, **_: Any) -> Deferred:
-        return Deferred(cellwise.node_of(data))
+        return _Lookup(cellwise.node_of(data))
 
     def compute(self, *data: Any, **_: Any) -> tuple[Any, ...]:
-        values = iter(evaluation.computed([each.node for each in data if isinstance(each, Deferred)]))
+        values = iter(_computed([each.node for each in data if isinstance(each, Deferred)]))
         return tuple(next(values) if isinstance(each, Deferred) else each for each in data)
 
     persist = compute
 
     @property
     def array_api(self) -> Any:
-        return np
+        def full(shape: Any, value: Any, dtype: Any, **_: Any) -> Deferred:
+            return Deferred(graph.local(np.broadcast_to(np.array(value, dtype), shape)))
+
+        return SimpleNamespace(full=full)
+
+    def reduction(self, arr: Any, func: Any, *_: Any, axis: Any = None, dtype: Any = None, **__: Any) -> Any:  # type: ignore[override]
+        shape = np.broadcast_to(0, arr.shape)[(*[slice(None)] * axis, 0)].shape
+        return Deferred(Opaque(shape, np.dtype(dtype), (arr.node,), partial(func, axis=axis, keepdims=False)))
 
     def store(self, sources: Any, targets: Any, regions: Any = None, **_: Any) -> None:
         for values, target, region in zip(

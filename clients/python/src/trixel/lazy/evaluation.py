@@ -74,7 +74,7 @@ def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Valu
     if source.fetch:
         return source.fetch(catalog, index)
     shape = tuple(each.size for each in index)
-    part = Reduced(shape, source.dtype, (View(shape, source.dtype, source, index),), "max", (), (), {})
+    part = graph.each_alone(View(shape, source.dtype, source, index))
     placed = Lowering(PinnedCoverage(catalog)).placed(part)
     query = Query(placed.query.frame, {"value0": placed.query.entries["value"]})
     return np.broadcast_to(_results(catalog, query, {part: placed}, current)[part], shape)

@@ -11,8 +11,8 @@ import numpy as np
 from trixel.lazy import graph
 from trixel.lazy.cellwise import clip, full_like, isin, node_of, rounded, where
 from trixel.lazy.graph import Node, Opaque, Values
-from trixel.lazy.moves import concatenate, moved, pad, reshape, stack, windows
-from trixel.lazy.reductions import cumsum, einsum, gradient, quantiles, reduction
+from trixel.lazy.moves import concatenate, indexed, moved, pad, reshape, stack, windows
+from trixel.lazy.reductions import einsum, gradient, product, quantiles, reduction, scan
 
 
 def generalized(function: Any, signature: str, operands: Sequence[Any], **options: Any) -> list[Node]:
@@ -62,10 +62,14 @@ BY_NUMPYS: dict[Any, Callable[..., Any]] = {
     **{getattr(np, name): partial(reduction, name) for each in _REDUCTIONS for name in (each, f"nan{each}")},
     **{getattr(np, name): partial(reduction, name) for name in ("any", "all")},
     **{getattr(np, name): partial(quantiles, name) for name in ("quantile", "nanquantile")},
-    **{getattr(np, name): partial(cumsum, name) for name in ("cumsum", "nancumsum")},
+    **{getattr(np, name): partial(scan, name) for name in ("cumsum", "nancumsum", "cumprod", "nancumprod")},
+    **{getattr(np, name): partial(product, name) for name in ("prod", "nanprod")},
     **{each: partial(lambda f, x, *a, **k: moved(x, f, *a, **k), each) for each in _MOVES},
     np.lib.stride_tricks.sliding_window_view: lambda x, window_shape, axis=None, **_: windows(x, window_shape, axis),
     np.where: where,
+    np.take: lambda x, indices, axis=None: (
+        NotImplemented if axis is None else indexed(x, (*[slice(None)] * (axis % len(x.shape)), indices))
+    ),
     np.reshape: reshape,
     np.ravel: lambda x: reshape(x, -1),
     np.concatenate: concatenate,

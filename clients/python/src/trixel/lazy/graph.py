@@ -22,6 +22,14 @@ Shape: TypeAlias = tuple[int, ...]
 # For each axis of a source, the compact positions along it. `UNUSED` stands where the value cannot matter.
 Index: TypeAlias = tuple[NDArray[np.intp], ...]
 UNUSED = -1
+# Each takes the value so far and the next, and has a start.
+SCANS: dict[str, tuple[Callable[..., Any], float]] = {
+    "cumsum": (np.add, 0),
+    "cumprod": (np.multiply, 1),
+    "cummin": (np.fmin, np.nan),
+    "cummax": (np.fmax, np.nan),
+    "ffill": (lambda so_far, x: np.where(np.isnan(x), so_far, x), np.nan),
+}
 
 # What the user called, by which a refusal names the step that the nodes lack.
 operation: ContextVar[str | None] = ContextVar("operation", default=None)
@@ -75,10 +83,25 @@ class Cellwise(Step):
 
 @dataclass(frozen=True, eq=False)
 class Scanned(Step):
-    """`nancumsum`, `cumsum` or `ffill`."""
+    """One of `SCANS` along an axis. It starts again at each of the positions in `restarts`."""
 
     function: str
     axis: int
+    restarts: tuple[int, ...] = ()
+
+
+@dataclass(frozen=True, eq=False)
+class Windowed(Step):
+    """A job's aggregate of each place with so many before and after it. It skips NaN.
+
+    Unless it `needs_ends`, its value does not matter where the window is cut short.
+    """
+
+    function: str
+    axis: int
+    before: int
+    after: int
+    needs_ends: bool
 
 
 class Key(NamedTuple):
@@ -92,7 +115,7 @@ class Key(NamedTuple):
 class Reduced(Step):
     """Pools some axes, on which alone the keys depend. Its own are the others, and then one for each key.
 
-    It skips NaN. `function` is a job's aggregate, and `options` are numpy's.
+    It skips NaN in any argument. `function` is a job's aggregate, and `options` are numpy's.
     """
 
     function: str
@@ -239,6 +262,12 @@ def reduced(
     keys = tuple(Key(broadcast(key.codes, whole_shape), key.groups) for key in keys)
     arguments = tuple(broadcast(each, whole_shape) for each in arguments)
     return whole(Reduced(shape, np.dtype(dtype), arguments, function, tuple(sorted(axes)), keys, options))
+
+
+def each_alone(node: Node) -> Reduced:
+    """The same values, with each cell as a group of its own."""
+    argument = whole(node) if isinstance(node, Windowed) else node
+    return Reduced(node.shape, node.dtype, (argument,), "max", (), (), {}, operation=node.operation)
 
 
 def walk(*roots: Node, into: Callable[[Node], bool] = lambda _: True) -> Iterator[Node]:

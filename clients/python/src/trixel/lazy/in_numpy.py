@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from trixel.lazy import graph
-from trixel.lazy.graph import Cellwise, Index, Local, Node, Opaque, Reduced, Scanned, Values, View
+from trixel.lazy.graph import Cellwise, Index, Local, Node, Opaque, Reduced, Scanned, Values, View, Windowed
 
 
 def picked(compact: Values, index: Index, ndim: int) -> Values:
@@ -64,12 +64,11 @@ def _step(node: Node, inputs: list[Values]) -> Any:
             return node.function(
                 *(np.array(np.broadcast_to(*each)) for each in zip(inputs, (x.shape for x in node.inputs), strict=True))
             )
-        case Scanned(function="ffill"):
-            values = np.broadcast_to(inputs[0], node.shape)
-            last = np.where(np.isnan(values), 0, graph.identity(node.shape)[node.axis])
-            return np.take_along_axis(values, np.maximum.accumulate(last, node.axis), node.axis)
         case Scanned():
-            return getattr(np, node.function)(np.broadcast_to(inputs[0], node.shape), node.axis, node.dtype)
+            parts = np.split(np.broadcast_to(inputs[0], node.shape), node.restarts, node.axis)
+            return np.concatenate([_scanned(node, each) for each in parts], node.axis)
+        case Windowed():
+            return _windowed(node, np.moveaxis(np.broadcast_to(inputs[0], node.shape), node.axis, 0))
         case Reduced():
             with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
                 if node.function == "mean" and len(node.arguments) == 2:
@@ -79,14 +78,41 @@ def _step(node: Node, inputs: list[Values]) -> Any:
                 if node.function == "slope":
                     y, x = (each - np.nanmean(each, node.axes, keepdims=True) for each in np.broadcast_arrays(*inputs))
                     return np.nansum(x * y, node.axes) / np.nansum(x * x, node.axes)
-                return _reduced(node, np.broadcast_to(inputs[0], node.arguments[0].shape), inputs[1:])
+                return _reduced(
+                    node, np.broadcast_to(inputs[0], node.arguments[0].shape), inputs[len(node.arguments) :]
+                )
     raise AssertionError(node)
+
+
+def _scanned(node: Scanned, values: Values) -> Any:
+    if isinstance(function := graph.SCANS[node.function][0], np.ufunc):
+        return function.accumulate(values, node.axis, node.dtype)
+    last = np.where(np.isnan(values), 0, graph.identity(values.shape)[node.axis])
+    return np.take_along_axis(values, np.maximum.accumulate(last, node.axis), node.axis)
+
+
+def _windowed(node: Windowed, values: Values) -> Any:
+    is_total, length = node.function in ("sum", "count"), len(values)
+    values = (
+        ~np.isnan(values) if node.function == "count" else np.where(np.isnan(values), 0, values) if is_total else values
+    )
+    result = np.full(values.shape, 0 if is_total else np.nan, float)
+    for offset in range(-min(node.before, length), min(node.after, length) + 1):
+        target = result[max(0, -offset) : length - max(0, offset)]
+        (np.add if is_total else getattr(np, f"f{node.function}"))(
+            target, values[max(0, offset) :][: len(target)], out=target
+        )
+    return np.moveaxis(result, 0, node.axis)
 
 
 def _reduced(node: Reduced, values: Values, keys: list[Values]) -> Any:
     def pooled(rows: Values) -> Any:
         if node.function == "count":
             return np.count_nonzero(~np.isnan(rows), axis=-1)
+        if node.function in ("at_min", "at_max"):
+            # Its second argument is each value's position.
+            ordered = rows if node.function == "at_min" else rows[..., ::-1]
+            return np.take_along_axis(ordered, np.isnan(ordered).argmin(-1, keepdims=True), -1)[..., 0]
         rows = rows.astype(float) if node.function == "quantile" else rows
         return getattr(np, f"nan{node.function}")(rows, axis=-1, **node.options)
 

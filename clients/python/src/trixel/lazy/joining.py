@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from trixel.lazy import graph
-from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Values, View
+from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View
 
 
 def joined(parts: Sequence[Node], axis: int) -> Node | None:
@@ -35,6 +35,12 @@ class _Joiner:
         if len(steps := [each for each in parts if isinstance(each, Cellwise)]) == len(parts):
             arguments = self._arguments(steps, axis)
             return replace(steps[0], shape=shape, arguments=arguments) if arguments else None
+        if len(scans := [each for each in parts if isinstance(each, Scanned)]) == len(parts):
+            if any(each.axis != axis or each.restarts for each in scans) or not (
+                arguments := self._arguments(scans, axis)
+            ):
+                return None
+            return replace(scans[0], shape=shape, arguments=arguments, restarts=tuple(np.cumsum(lengths[:-1]).tolist()))
         if len(views := [each for each in parts if isinstance(each, View)]) < len(parts):
             return None
         sources = tuple(each.source for each in views)
@@ -45,7 +51,7 @@ class _Joiner:
             index.append(graph.along(np.repeat(np.arange(len(parts)), lengths), axis, len(shape)))
         return View(shape, first.dtype, source, tuple(index))
 
-    def _arguments(self, steps: Sequence[Cellwise] | Sequence[Reduced], axis: int) -> tuple[Node, ...] | None:
+    def _arguments(self, steps: Sequence[Cellwise | Reduced | Scanned], axis: int) -> tuple[Node, ...] | None:
         if any(each.function != steps[0].function for each in steps):
             return None
         found = [self.joined(each, axis) for each in zip(*(step.arguments for step in steps), strict=True)]

@@ -4,7 +4,7 @@ A reduction becomes a job that visits the cells of one of its views, the *driver
 no time, `lat` or `lon` are loops. Other reductions are stages, and local arrays are formulas of the coordinates.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import reduce
 
@@ -14,7 +14,9 @@ from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
 from trixel.lazy import arithmetic, drivers, graph, tables
-from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, along, varying
+from trixel.lazy.cellwise import cellwise, is_ever_nan, where
+from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
+from trixel.lazy.moves import moved
 from trixel.lazy.places import Placed, Source, covering, used
 from trixel.lazy.tables import Dates, Field
 from trixel.query import aggregates, grouping, limits
@@ -28,12 +30,16 @@ from trixel.query.expression import (
     Running,
     all_levels,
     call,
+    number,
     rewrite,
 )
-from trixel.query.frames import CYCLES, MAP, Classes, Grid, Reduction, Variable
-from trixel.query.model import Pooling
+from trixel.query.frames import CYCLES, MAP, Cells, Classes, Grid, Join, Reduction, Stored, Variable
+from trixel.query.model import Pooling, Query
 
 _ZERO = Number(0)
+_SHORT_AXIS, _MAX_VISITS = 64, 10**10
+# A formula is written out as a tree. A part of over so many steps becomes a stage.
+_MAX_TREE = 1200
 _MAX_STAGE_LEVELS = 1_000_000
 
 
@@ -45,9 +51,17 @@ class LackingError(Exception):
         self.operation = node.operation or str(getattr(named, "__name__", named) or "this selection")
 
 
+class _NotAlongTimeError(LackingError):
+    def __init__(self, node: Scanned) -> None:
+        super().__init__(node)
+        self.scan = node
+
+
 class Lowering:
-    def __init__(self, coverage: PinnedCoverage) -> None:
-        self.coverage = coverage
+    """If it `is_last_resort`, it also writes jobs whose work grows as the square of a long axis."""
+
+    def __init__(self, coverage: PinnedCoverage, *, is_last_resort: bool = False) -> None:
+        self.coverage, self._is_last_resort = coverage, is_last_resort
         self._known: dict[Node, Placed | LackingError] = {}
 
     def placed(self, node: Node) -> Placed:
@@ -73,22 +87,110 @@ class Lowering:
             case View():
                 return self.placed(node.source).seen_by(node)
             case Reduced():
-                return _Job(self, node).placed()
+                return self._reduced(node)
+            case Windowed():
+                return self._windowed(node)
             case Cellwise() | Scanned():
-                return self.placed(
-                    Reduced(node.shape, node.dtype, (node,), "max", (), (), {}, operation=node.operation)
-                )
+                return self.placed(graph.each_alone(node))
         raise LackingError(node)
+
+    def _reduced(self, node: Reduced) -> Placed:
+        staged: dict[Node, Node] = {}
+        while True:
+            try:
+                return _Job(self, node, staged).placed()
+            except _NotAlongTimeError as error:
+                scan = error.scan
+                length = scan.shape[scan.axis]
+                is_affordable = length <= _SHORT_AXIS or (self._is_last_resort and length * scan.size <= _MAX_VISITS)
+                if not is_affordable or scan.restarts or scan.function == "cumprod":
+                    raise LackingError(scan) from None
+                staged[scan] = _over_earlier_places(scan)
+
+    def _windowed(self, node: Windowed) -> Placed:
+        """A join with all the steps within some time, which must be just so many for each."""
+        (x,) = node.arguments
+        placed = self.placed(x)
+        cells, query = placed.query.on_cells()
+        (entry,), stamps = query.entries.values(), placed.labels.get("time", np.zeros(0))
+        if (
+            varying(stamps) != [node.axis]
+            or not (np.diff(placed.positions("time").ravel()) == 1).all()
+            or placed.gaps is not None
+        ):
+            raise LackingError(node)
+        has_others = node.needs_ends and (
+            stamps.size < len(placed.domain["time"]) or cells != Cells(cells.source) or isinstance(cells.source, Stored)
+        )
+        if isinstance(x, View) and (has_others or not isinstance(entry, Variable) or entry.join):
+            return self._windowed(replace(node, arguments=(Cellwise(x.shape, np.dtype(float), (x,), np.positive),)))
+        clock = stamps.ravel().astype(np.int64)
+        clock = times.in_noleap_calendar(clock) if cells.source.shape.is_noleap else clock
+        count = min(node.before, len(clock) - 1)
+        reach = int((clock[count:] - clock[: len(clock) - count]).max())
+        if node.after not in (0, node.before) or (clock[count + 1 :] - clock[: -count - 1] <= reach).any():
+            raise LackingError(node)
+        options: dict[str, str | float] = {"match": "window", "rows": 0, "columns": 0, "reduce": node.function}
+        options |= {"within": times.duration_text(reach)} | ({} if node.after else {"direction": "backward"})
+        options |= {"halo": "exchange"} if isinstance(cells.source, Stored) else {}
+        assert isinstance(entry, Variable)
+        return placed._replace(
+            query=Query(cells, {"value": replace(entry, join=Join(cells.source, tuple(options.items())))})
+        )
+
+
+def _over_earlier_places(scan: Scanned) -> Node:
+    """The same values as a reduction, for each place, of all those up to it."""
+    (x,), shape = scan.arguments, (*scan.shape, scan.shape[scan.axis])
+    *index, place = graph.identity(shape)
+    terms = graph.take(x, tuple(index), shape)
+    own, other = (Local(shape, np.dtype(int), each) for each in (place, index[scan.axis]))
+    terms = where(Cellwise(shape, np.dtype(bool), (other, own), np.less_equal), terms, np.nan)
+    if scan.function == "ffill":
+        found: Node = graph.reduced("at_max", [terms, other], [scan.axis], scan.dtype)
+    else:
+        found = graph.reduced(scan.function.removeprefix("cum"), [terms], [scan.axis], scan.dtype)
+    if scan.function == "cumsum" and is_ever_nan(x):
+        counted = graph.reduced("count", [terms], [scan.axis], int)
+        found = where(cellwise(np.greater, counted, np.arange(shape[-1])), found, np.nan)
+    return moved(found, np.moveaxis, -1, scan.axis)
+
+
+def _too_large(roots: Sequence[Node]) -> dict[Node, Node]:
+    sizes: dict[Node, int] = {}
+    found: dict[Node, Node] = {}
+
+    def size(node: Node) -> int:
+        if node not in sizes:
+            own = [size(each) for each in node.inputs] if isinstance(node, Cellwise | Scanned) else [1]
+            # A running value is written again wherever another reads it.
+            times_written = 2 if isinstance(node, Scanned) else 1
+            while times_written * sum(own) > _MAX_TREE:
+                largest = node.inputs[own.index(max(own))]
+                found[largest], sizes[largest] = largest, 1
+                own = [sizes[each] for each in node.inputs]
+            sizes[node] = 1 + times_written * sum(own)
+        return sizes[node]
+
+    for root in roots:
+        size(root)
+    return found
 
 
 class _Job:
-    def __init__(self, lowering: Lowering, node: Reduced) -> None:
+    """`staged` has steps that it is to read from a stage, each with the node that gives the same values."""
+
+    def __init__(self, lowering: Lowering, node: Reduced, staged: dict[Node, Node]) -> None:
         self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
-        steps = list(graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned)))
+        staged = _too_large(node.inputs) | staged
+        steps = list(
+            graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned) and each not in staged)
+        )
         if lacking := next((each for each in steps if not isinstance(each, Cellwise | Scanned | View | Local)), None):
             raise LackingError(lacking)
-        views = {each: lowering.placed(each) for each in steps if isinstance(each, View)}
+        views = {x: lowering.placed(staged.get(x, x)) for x in steps if isinstance(x, View) or x in staged}
+        self._read_whole = views.keys()
         # A view that is nowhere used, such as a shift past the whole axis, has no cells.
         self._views = {view: each for view, each in views.items() if all(len(used(x)) for x in each.labels.values())}
         self._gaps = {view: (each.gaps, each.fill) for view, each in views.items() if each.gaps is not None}
@@ -108,8 +210,8 @@ class _Job:
         self._fields: dict[int, list[Field]] = {}
 
     def _best_driver(self) -> drivers.Driver:
-        def candidate(view: View) -> drivers.Driver:
-            return drivers.as_driver(self._views[view], self._node.arguments[0], self._node.axes, lagged=True)
+        def candidate(view: Node) -> drivers.Driver:
+            return drivers.as_driver(self._views[view], self._node.arguments[0], self._node.axes)
 
         view, best = max(((view, candidate(view)) for view in self._views), key=lambda each: each[1].rank)
         if best.unfit:
@@ -119,7 +221,7 @@ class _Job:
             raise LackingError(self._node)
         return best
 
-    def _link(self, view: View) -> drivers.Link:
+    def _link(self, view: Node) -> drivers.Link:
         if (link := drivers.link(self._views[view], self._driver)).unfit is not None:
             self._restage(view, link.unfit)
             # As a stage it may have lost the grid that an offset needs.
@@ -130,7 +232,7 @@ class _Job:
             raise LackingError(self._node)
         return link
 
-    def _restage(self, view: View, names: frozenset[str]) -> None:
+    def _restage(self, view: Node, names: frozenset[str]) -> None:
         origin = next(each for each in graph.walk(view) if isinstance(each, Source))
         again = drivers.restaged(self._views[view], names, view, origin)
         assert isinstance(again.source, Reduced)
@@ -184,7 +286,7 @@ class _Job:
             match node:
                 case Local() if node.dtype.kind in "biuf":
                     found = self._table(node.values)
-                case View():
+                case _ if node in self._read_whole:
                     found = self._read(node) if node in self._views else NULL
                 case Cellwise():
                     found = arithmetic.formula(node, [self._formula(each) for each in node.arguments])
@@ -195,7 +297,7 @@ class _Job:
             self._formulas[node] = found
         return self._formulas[node]
 
-    def _read(self, view: View) -> Expression:
+    def _read(self, view: Node) -> Expression:
         placed, link = self._views[view], self._links[view]
         (entry,) = placed.query.on_cells()[1].entries.values()
 
@@ -226,22 +328,19 @@ class _Job:
         return entry
 
     def _scan(self, node: Scanned) -> Expression | None:
-        labels = self._driver.labels.get("time", np.zeros(0)).ravel()
-        if self._shape[node.axis] > 1 and not (
-            self._dimensions.get(node.axis) == ["time"] and (np.diff(labels) > 0).all()
-        ):
-            return None
-        x = self._formula(node.arguments[0])
-        is_gap = call("missing", x)
+        x, (function, start) = self._formula(node.arguments[0]), graph.SCANS[node.function]
         if self._shape[node.axis] == 1:
-            return call("if", is_gap, _ZERO, x) if node.function == "nancumsum" else x
-        start, step = {
-            "cumsum": (_ZERO, call("+", SO_FAR, x)),
-            "nancumsum": (_ZERO, call("if", is_gap, SO_FAR, call("+", SO_FAR, x))),
-            "ffill": (NULL, call("if", is_gap, SO_FAR, x)),
-        }[node.function]
+            return x
+        if self._dimensions.get(node.axis) != ["time"] or not (np.diff(self._driver.labels["time"].ravel()) > 0).all():
+            raise _NotAlongTimeError(node)
+        so_far: Expression = SO_FAR
+        if node.restarts:
+            is_first = along(np.isin(np.arange(self._shape[node.axis]), node.restarts), node.axis, len(self._shape))
+            so_far = call("if", self._table(is_first), number(start), SO_FAR)
+        is_fill = node.function == "ffill"
+        step = call("if", call("missing", x), so_far, x) if is_fill else arithmetic.of_numbers(function, so_far, x)
         selected = self._is_selected("time")
-        return Running((step if selected is None else call("if", selected, step, SO_FAR),), start)
+        return Running((step if selected is None else call("if", selected, step, SO_FAR),), number(start))
 
     def placed(self) -> Placed:
         node, driver, source = self._node, self._driver, self._cells.source
@@ -261,7 +360,8 @@ class _Job:
             fill = 0 if node.function in ("count", "sum") else np.nan
             placed = placed._replace(gaps=reduce(np.logical_or, holes), fill=fill)
 
-        masks = [test for name in self._domain if name not in kept and (test := self._is_selected(name))]
+        # Steps that are kept but not wanted are left empty too, since a window of this stage would take them in.
+        masks = [test for name in self._domain if name not in space and (test := self._is_selected(name))]
         for place, key in enumerate(node.keys):
             if frame.time is None and (found := self._in_time(frame, key)):
                 frame, name, own, edges = found

@@ -10,7 +10,7 @@ import numpy as np
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import bad_job
 from trixel.lazy import graph
-from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, View
+from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, View, Windowed
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import Placed, Source
 from trixel.query.expression import Running, all_levels, walk
@@ -71,9 +71,14 @@ class Plan:
         self._seen: set[tuple[Node, str | None]] = set()
         self._refused = refused
         if self.catalog:
-            self._lowering = Lowering(PinnedCoverage(self.catalog))
-            for root in roots:
-                self._plan(root, lacking)
+            coverage = PinnedCoverage(self.catalog)
+            for is_last_resort in False, True:
+                self._lowering = Lowering(coverage, is_last_resort=is_last_resort)
+                self.jobs, self.views, self._seen = {}, {}, set()
+                for root in roots:
+                    self._plan(root, lacking)
+                if not self.refusal():
+                    break
 
     def _plan(self, node: Node, lacking: str | None) -> None:
         if (node, lacking) in self._seen or not node.size:
@@ -82,7 +87,7 @@ class Plan:
         if isinstance(node, View) and isinstance(node.source, Source):
             self.views[node] = self.views.get(node) or lacking
             return
-        is_job = isinstance(node, Reduced) or (isinstance(node, Cellwise | Scanned) and not lacking)
+        is_job = isinstance(node, Reduced) or (isinstance(node, Cellwise | Scanned | Windowed) and not lacking)
         if is_job and _is_worth_a_job(node):
             try:
                 self.jobs[node] = self._placed(node)
@@ -97,7 +102,7 @@ class Plan:
     def _placed(self, node: Node) -> Placed:
         if node in self._refused:
             raise LackingError(node)
-        return self._lowering.placed(node)
+        return self._lowering.placed(node if isinstance(node, Reduced) else graph.each_alone(node))
 
     def fetches(self) -> list[Fetch]:
         """Views that overlap share a block. Points are fetched alone."""
@@ -156,6 +161,6 @@ class Plan:
 
 def _is_worth_a_job(node: Node) -> bool:
     """Whether it reads stored cells, or reduced ones that are both many and more than its own."""
-    steps = graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned | View))
+    steps = graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned | View | Windowed))
     read = [each for each in steps if isinstance(each, Source | Reduced)]
     return any(isinstance(each, Source) for each in read) or sum(each.size for each in read) > max(_FEW, 3 * node.size)

@@ -15,7 +15,10 @@ from trixel.lazy.graph import Cellwise, Key, Local, Node, Scanned, along
 from trixel.lazy.moves import indexed, moved, shifted
 from trixel.query.aggregates import METHODS
 
-_MAX_WINDOW = 61
+# A job has 64 running values, and 64 joins.
+MAX_TERMS = 61
+OF_TERMS = ("count", "sum", "mean", "min", "max", "var", "std")
+_LARGEST = float(np.finfo(float).max)
 
 
 def reduction(name: str, x: Node, axis: Any = None, *, keys: Sequence[Key] = (), **options: Any) -> Any:
@@ -59,31 +62,58 @@ def _unrolled(function: str, x: Node, axes: tuple[int, ...], dtype: Any, ddof: f
     spans = [{*graph.varying(own)} for each in steps if isinstance(each, graph.View) for own in each.index]
     lengths = [x.shape[axis] for axis in axes]
     is_sliding = axes and all(any(axis in each and each - {*axes} for each in spans) for axis in axes)
-    if (
-        not is_sliding
-        or np.prod(lengths) > _MAX_WINDOW
-        or function not in ("count", "sum", "mean", "min", "max", "var", "std")
-    ):
+    if not is_sliding or np.prod(lengths) > MAX_TERMS or function not in OF_TERMS:
         return None
     picks = (dict(zip(axes, each, strict=True)) for each in np.ndindex(*lengths))
     terms = [indexed(x, tuple(pick.get(axis, slice(None)) for axis in range(len(x.shape)))) for pick in picks]
+    return astype(of_terms(function, terms, ddof), dtype)
+
+
+def of_terms(function: str, terms: Sequence[Node], ddof: float = 0, *, skips: bool = True) -> Node:
+    """A reduction of a few arrays, cell by cell."""
+
+    def combined(by: Any, terms: Sequence[Node], neutral: float = 0) -> Node:
+        known = [where(cellwise(np.isnan, x), neutral, x) if skips and is_ever_nan(x) else x for x in terms]
+        return balanced(by, [astype(each, float) for each in known])
+
+    count: Any = len(terms)
+    if function == "count" or (skips and any(map(is_ever_nan, terms))):
+        count = cellwise(np.subtract, count, combined(np.add, [cellwise(np.isnan, each) for each in terms]))
     if function in ("min", "max"):
-        return balanced(np.fmin if function == "min" else np.fmax, terms)
-
-    def total(terms: list[Node]) -> Node:
-        known = [where(cellwise(np.isnan, each), 0, each) if is_ever_nan(each) else each for each in terms]
-        return balanced(np.add, [astype(each, float) for each in known])
-
-    count = total([cellwise(np.logical_not, cellwise(np.isnan, each)) for each in terms])
-    result = count if function == "count" else total(terms)
-    if function not in ("count", "sum"):
+        found = combined(np.minimum, terms, _LARGEST) if function == "min" else combined(np.maximum, terms, -_LARGEST)
+        result: Node = where(cellwise(np.greater, count, 0), found, np.nan)
+        return result
+    result = count if function == "count" else combined(np.add, terms)
+    if function in ("mean", "var", "std"):
         result = cellwise(np.divide, result, count)
     if function in ("var", "std"):
-        squares = total([cellwise(np.square, cellwise(np.subtract, each, result)) for each in terms])
-        result = where(
-            cellwise(np.greater, count, ddof), cellwise(np.divide, squares, cellwise(np.subtract, count, ddof)), np.nan
-        )
-    return astype(cellwise(np.sqrt, result) if function == "std" else result, dtype)
+        squares = combined(np.add, [cellwise(np.square, cellwise(np.subtract, each, result)) for each in terms])
+        variance = cellwise(np.divide, squares, cellwise(np.subtract, count, ddof))
+        result = where(cellwise(np.greater, count, ddof), variance, np.nan)
+    return cellwise(np.sqrt, result) if function == "std" else result
+
+
+def ends(name: str, x: Node, axis: Any, *, keys: Sequence[Key] = ()) -> Any:
+    """`nanfirst` or `nanlast`."""
+    if x.dtype.kind != "f" or len(axes := normalize_axis_tuple(axis, len(x.shape))) != 1:
+        return NotImplemented
+    positions = graph.local(graph.identity(x.shape)[axes[0]])
+    return graph.reduced("at_min" if name == "nanfirst" else "at_max", [x, positions], axes, x.dtype, keys)
+
+
+def product(name: str, x: Node, axis: Any = None, dtype: Any = None, out: None = None) -> Any:
+    """The last of the running products."""
+    axes = tuple(range(len(x.shape))) if axis is None else normalize_axis_tuple(axis, len(x.shape))
+    if not x.size or x.dtype.kind not in "biuf":
+        return NotImplemented
+    for each in sorted(axes, reverse=True):
+        if x.shape[each] > MAX_TERMS:
+            x = indexed(scan(name.replace("prod", "cumprod"), x, each, dtype), (*[slice(None)] * each, -1))
+        else:
+            x = astype(x, dtype or np.prod(np.zeros(0, x.dtype)).dtype)
+            x = where(cellwise(np.isnan, x), 1, x) if name == "nanprod" else x
+            x = balanced(np.multiply, [indexed(x, (*[slice(None)] * each, place)) for place in range(x.shape[each])])
+    return x
 
 
 def quantiles(name: str, x: Node, q: Any, axis: Any = None, **options: Any) -> Any:
@@ -99,11 +129,14 @@ def quantiles(name: str, x: Node, q: Any, axis: Any = None, **options: Any) -> A
     return result
 
 
-def cumsum(name: str, x: Node, axis: Any = None, dtype: Any = None) -> Any:
+def scan(name: str, x: Node, axis: Any = None, dtype: Any = None) -> Any:
+    """By numpy's name, such as `nancumsum`, or by another of `graph.SCANS`."""
     if axis is None or x.dtype.kind not in "biuf":
         return NotImplemented
-    dtype = np.cumsum(np.zeros(0, x.dtype), dtype=dtype).dtype
-    return Scanned(x.shape, dtype, (x,), name, normalize_axis_index(axis, len(x.shape)))
+    function, dtype = name.removeprefix("nan"), np.cumsum(np.zeros(0, x.dtype), dtype=dtype).dtype
+    if name != function and is_ever_nan(x):
+        x = where(cellwise(np.isnan, x), graph.SCANS[function][1], x)
+    return Scanned(x.shape, dtype, (astype(x, dtype),), function, normalize_axis_index(axis, len(x.shape)))
 
 
 def gradient(x: Node, *spacing: Any, axis: Any = None, edge_order: int = 1) -> Any:

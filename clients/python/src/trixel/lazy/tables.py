@@ -44,9 +44,11 @@ class Dates:
             dates = cftime.num2date(days, "days since 1970-01-01", self._calendar, has_year_zero=True)
             year, month, day, day_of_year = np.array([(d.year, d.month, d.day, d.dayofyr) for d in dates]).T
         found = {"year": year, "month": month, "day": day, "day_of_year": day_of_year, "hour": rest // times.HOUR}
-        if self._is_noleap:
+        if self._calendar == times.STANDARD:
             is_leap = (year % 4 == 0) & ((year % 100 != 0) | (year % 400 == 0))
-            found["day_of_365"] = day_of_year - (is_leap & (month > 2))
+            found["day_of_365"] = day_of_year - (is_leap & (day_of_year > 59))
+            lengths = (months + 1).astype("datetime64[D]").astype(int) - months.astype("datetime64[D]").astype(int)
+            found["days_in_month"] = lengths - (is_leap & (month == 2) & self._is_noleap)
         return {name: np.where(np.isnan(self._stamps), np.nan, each) for name, each in found.items()}
 
     def fields(self) -> Iterator[Field]:
@@ -103,17 +105,31 @@ def _table(values: Values, known: Values, fields: Sequence[Sequence[Field]]) -> 
     if len(axes) == 1:
         used = known.ravel() & is_visited
         return _of_one_axis(values.ravel()[used], [Field(each.formula, each.values[used]) for each in fields[axis]])
+    if len(axes) == 2 and (parts := _as_sum(values, known, axis)):
+        found = [_table(each, ~np.isnan(each), fields) for each in parts]
+        return call("+", *(each or Number(0) for each in found))
     if len(distinct) > _MAX_CHOICES or values.shape[axis] > _MAX_CHOICES:
         raise TooLargeError
     rows = {
         place: _table(values.take([place], axis), known.take([place], axis), fields)
         for place in np.flatnonzero(is_visited)
     }
-    found = {place: row for place, row in rows.items() if row is not None}
-    choices = list(dict.fromkeys(found.values()))
-    codes = np.array([choices.index(row) for row in found.values()], float)
-    field, edges, picks = _fewest_runs(codes, [Field(each.formula, each.values[list(found)]) for each in fields[axis]])
+    picked = {place: row for place, row in rows.items() if row is not None}
+    choices = list(dict.fromkeys(picked.values()))
+    codes = np.array([choices.index(row) for row in picked.values()], float)
+    field, edges, picks = _fewest_runs(codes, [Field(each.formula, each.values[list(picked)]) for each in fields[axis]])
     return _search(field, edges, [choices[int(each)] for each in picks])
+
+
+def _as_sum(values: Values, known: Values, axis: int) -> tuple[Values, Values] | None:
+    """Whole numbers, such as the positions in windows, as the sum of a row and a column."""
+    values, others = np.where(known, values, np.nan), tuple(each for each in range(values.ndim) if each != axis)
+    if np.isnan(values[known]).any() or (values[known] % 1).any():
+        return None
+    rises = np.fmax.reduce(np.diff(values, axis=axis), others, keepdims=True)
+    own = np.insert(np.nancumsum(rises, axis), 0, 0, axis)
+    rest = np.fmax.reduce(values - own, axis, keepdims=True)
+    return (own, rest) if np.array_equal((own + rest)[known], values[known]) else None
 
 
 def _of_one_axis(values: Values, fields: Sequence[Field]) -> Expression | None:

@@ -1,0 +1,87 @@
+"""Rolling reductions, as whichever of a scan, a join and a formula of shifted views the nodes do best."""
+
+import math
+from collections.abc import Sequence
+from itertools import product
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from trixel.lazy import graph, reductions
+from trixel.lazy.cellwise import astype, cellwise, where
+from trixel.lazy.graph import UNUSED, Node, Windowed
+from trixel.lazy.moves import shifted
+
+# A window of time is a formula up to this many steps, and a join beyond.
+_FEW_STEPS = 8
+
+
+class Span(NamedTuple):
+    axis: int
+    before: int
+    after: int
+
+    @property
+    def width(self) -> int:
+        return self.before + 1 + self.after
+
+
+def rolling_reduction(
+    function: str, x: Node, spans: Sequence[Span], least: int, ddof: float, *, is_of_time: bool
+) -> Node | None:
+    """NaN where a window has fewer than `least` values."""
+    x, size, (first, *others) = astype(x, float), math.prod(each.width for each in spans), spans
+    is_simple = not others and function not in ("var", "std")
+    if is_simple and not first.after and first.width >= x.shape[first.axis]:
+        count = reductions.scan("cumsum", cellwise(np.isfinite, x), first.axis)
+        name = "nancumsum" if function in ("sum", "mean") else f"cum{function}"
+        found = count if function == "count" else reductions.scan(name, x, first.axis)
+    elif (
+        is_simple
+        and is_of_time
+        and first.after in (0, first.before)
+        and (size > _FEW_STEPS or (first.after and least < size))
+    ):
+        count, found = (
+            graph.whole(Windowed(x.shape, x.dtype, (x,), each, *first, least < size))
+            for each in ("count", "sum" if function == "mean" else function)
+        )
+    elif size > reductions.MAX_TERMS:
+        return None
+    elif least == size and function != "count":
+        return _where_whole(reductions.of_terms(function, _terms(x, spans, fills=False), ddof, skips=False), spans)
+    else:
+        terms = _terms(x, spans, fills=True)
+        found = reductions.of_terms(function, terms, ddof)
+        return _unless_few(found, reductions.of_terms("count", terms), least)
+    found = _unless_few(cellwise(np.divide, found, count) if function == "mean" else found, count, least)
+    return _where_whole(found, spans) if least == size else found
+
+
+def _unless_few(values: Node, count: Node, least: int) -> Node:
+    result: Node = where(cellwise(np.greater_equal, count, least), values, np.nan)
+    return result
+
+
+def _terms(x: Node, spans: Sequence[Span], *, fills: bool) -> list[Node]:
+    def moved(term: Node, axis: int, offset: int) -> Node:
+        positions = np.arange(x.shape[axis]) + offset
+        positions[(positions < 0) | (positions >= len(positions))] = UNUSED
+        return shifted(term, -offset, axis) if fills else graph.take_along(term, positions, axis)
+
+    terms = []
+    for offsets in product(*(range(-each.before, each.after + 1) for each in spans)):
+        term = x
+        for span, offset in zip(spans, offsets, strict=True):
+            term = moved(term, span.axis, offset)
+        terms.append(term)
+    return terms
+
+
+def _where_whole(values: Any, spans: Sequence[Span]) -> Node:
+    """Since this says so outright, a job need not visit steps past the end of its data."""
+    for axis, before, after in spans:
+        places = graph.identity(values.shape)[axis]
+        values = where((before <= places) & (places + after < places.size), values, np.nan)
+    result: Node = values
+    return result
