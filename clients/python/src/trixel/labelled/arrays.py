@@ -316,6 +316,15 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
     __slots__ = ("_spelling",)
 
     @property
+    def values(self) -> Any:
+        with running.named("values"):
+            return self.variable.values
+
+    @values.setter
+    def values(self, values: Any) -> None:
+        self.variable.values = values
+
+    @property
     def dt(self) -> Any:  # type: ignore[override]
         return _TimeFields(_bare(self).dt, job.dt if (job := _job(self)) is not None and job._is_time() else None)
 

@@ -127,7 +127,7 @@ def _interp(
         share = np.where((known[0] <= at) & (at <= known[-1]), share, np.nan)
         return tuple(xr.Variable(target.dims, each) for each in (order[upper - 1], order[upper], share))
 
-    def interpolated(picks: dict[Hashable, xr.Variable], rest: list[Hashable]) -> xr.Variable:
+    def interpolated(picks: dict[Hashable, xr.Variable], rest: list[Hashable]) -> Any:
         if not rest:
             return x.variable.isel(picks)
         *sides, share = neighbours[rest[0]]
@@ -181,10 +181,14 @@ def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **opti
 
 
 def _where(x: Any, cond: Any, *others: Any, drop: bool = False, **options: Any) -> Any:
-    if not (drop and isinstance(cond, xr.DataArray)):
+    if not (drop and isinstance(cond, xr.DataArray | xr.Dataset)):
         return NotImplemented
     x, cond = xr.align(x, cond)
-    kept = {dim: cond.any([each for each in cond.dims if each != dim]).values for dim in cond.dims}
+    tests = list(cond.data_vars.values()) if isinstance(cond, xr.Dataset) else [cond]
+    kept = {
+        dim: np.any([each.any({*each.dims} - {dim}).values for each in tests if dim in each.dims], axis=0)
+        for dim in cond.dims
+    }
     return x.isel(kept, missing_dims="ignore").where(cond.isel(kept), *others, **options)
 
 

@@ -33,7 +33,7 @@ class Deferred(NDArrayOperatorsMixin):
     T = property(np.transpose)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Values:
-        return np.asarray(_computed([self.node])[0], dtype)
+        return np.asarray(_computed([self.node], "what these values are read for")[0], dtype)
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: Any, **options: Any) -> Any:
         if any(hasattr(each, "dims") for each in operands):
@@ -118,10 +118,10 @@ class Deferred(NDArrayOperatorsMixin):
         return f"<lazy values{plans.origin_of(self.node)}>"
 
 
-def _computed(nodes: list[Node]) -> list[Values]:
+def _computed(nodes: list[Node], otherwise: str | None = None) -> list[Values]:
     """Within one of xarray's methods, cells are wanted only to be computed on, unless it is there to give them."""
-    operation = graph.operation.get()
-    is_answer = operation is None or operation.startswith(("to_", "as_numpy", "item"))
+    operation = graph.operation.get() or otherwise
+    is_answer = operation is None or operation.startswith(("to_", "as_numpy", "item", "values"))
     return evaluation.computed(nodes, None if is_answer else operation)
 
 
@@ -179,8 +179,8 @@ class _Manager(ChunkManagerEntrypoint[Any]):
 
         return SimpleNamespace(full=full)
 
-    def reduction(self, arr: Any, func: Any, *_: Any, axis: Any = None, dtype: Any = None, **__: Any) -> Any:  # type: ignore[override]
-        shape = np.broadcast_to(0, arr.shape)[(*[slice(None)] * axis, 0)].shape
+    def reduction(self, arr: Any, func: Any, *_: Any, axis: Any = None, dtype: Any = None, **__: Any) -> Any:
+        shape = tuple(np.delete(arr.shape, axis).tolist())
         return Deferred(Opaque(shape, np.dtype(dtype), (arr.node,), partial(func, axis=axis, keepdims=False)))
 
     def store(self, sources: Any, targets: Any, regions: Any = None, **_: Any) -> None:

@@ -14,11 +14,11 @@ from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import CoverageWarning, Refused
 from trixel.jobs import MAX_BYTES, Submission
-from trixel.lazy import in_numpy
+from trixel.lazy import graph, in_numpy
 from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.lazy.lowering import Lowering
 from trixel.lazy.places import Placed, Source, positions_in, wrapped
-from trixel.lazy.plans import Plan
+from trixel.lazy.plans import Plan, reads_cells
 from trixel.query.area import MICRO
 from trixel.query.frames import public_name
 from trixel.query.model import Query
@@ -37,7 +37,9 @@ run: ContextVar[Run | None] = ContextVar("run", default=None)
 
 def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
     current, refused = run.get() or Run(), frozenset[Node]()
-    if (needed := sum(each.size * each.dtype.itemsize for each in roots)) > current.max_bytes and not lacking:
+    if (needed := sum(each.size * each.dtype.itemsize for each in roots)) > current.max_bytes and not (
+        lacking and any(map(reads_cells, roots))
+    ):
         message = f"The result would take {needed:,} bytes, and max_bytes is {current.max_bytes:,}."
         raise Refused("LIMIT_EXCEEDED", f"{message} Select or reduce further, or give compute a larger max_bytes.")
     known: dict[Node, Values] = {}
