@@ -46,7 +46,7 @@ def trend(annual):
 
 def eddy_fluxes(model, **_):
     zonal = xr.Dataset({"u": model.u.mean("lon"), "flux": xr.cov(model.u, model.v, "lon", ddof=0)})
-    return zonal.resample(time="1D").mean().sortby("lat")
+    return zonal.resample(time="1D").mean()
 
 
 def nino(ocean, **_):
