@@ -85,8 +85,10 @@ def _of_job(job: Any, operands: Sequence[Any]) -> Any:
     if isinstance(frame := job._query.frame, Cells) and isinstance(frame.source, Stored) and not job._query.pooling:
         for each in (each._values if isinstance(each, GroupBy) else each for each in operands):
             if isinstance(each, _Shaped) and (own := _job(each)) is not None and own._query.frame == frame:
-                if (plain := sources.on_cells_of(job, _bare(each))) is not None:
-                    return _shaped(plain, job)
+                # Whatever is wrong with it is said when it is computed.
+                with suppress(Refused):
+                    if (plain := sources.on_cells_of(job, _bare(each))) is not None:
+                        return _shaped(plain, job)
     return (UnshapedDataset if isinstance(job, QueryDataset) else UnshapedArray)(job)
 
 
