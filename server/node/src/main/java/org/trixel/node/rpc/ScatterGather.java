@@ -49,6 +49,8 @@ import org.trixel.protocol.rpc.TaskGroup;
 public final class ScatterGather<T> {
     private static final Logger LOG = LoggerFactory.getLogger(ScatterGather.class);
     private static final Duration PAUSE = Duration.ofMillis(300);
+    private static final Duration TIMER_TICK = Duration.ofMillis(20);
+    private static final Duration TRIP_TO_ANOTHER_SITE = Duration.ofMillis(250);
     private static final Duration SLOW_READ = Duration.ofSeconds(5);
     /** Slowness alone sends work to another site only when it has lasted this many times too long. */
     private static final int CROSS_SITE_HEDGE_FACTOR = 5;
@@ -178,12 +180,18 @@ public final class ScatterGather<T> {
     public List<T> run(Collection<T> values) {
         try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
             assignOrStrand(values.stream().map(Item::new).toList(), taskGroup);
+            Duration interval = stragglerDetector != null && stragglerDetector.areBrief() ? TIMER_TICK : PAUSE;
+            IdleTimeout pause = new IdleTimeout(PAUSE);
             while (awaitsAnswers() || !leftovers.isEmpty() || (!stranded.isEmpty() && !idleTimeout.isOver())) {
-                Attempt ended = InterruptibleWaits.poll(endings, PAUSE);
+                Attempt ended = InterruptibleWaits.poll(endings, interval);
                 if (ended == null) {
-                    askAgain(taskGroup);
+                    if (pause.isOver()) {
+                        askAgain(taskGroup);
+                        pause.progressed();
+                    }
                     hedge(taskGroup);
                 } else {
+                    pause.progressed();
                     checkNothingHalfUsed();
                     collectLeftovers(ended);
                 }
@@ -236,20 +244,32 @@ public final class ScatterGather<T> {
             Duration quiet = attempt.quiet
                     .elapsed()
                     .dividedBy(Math.round(network.health().factor()));
-            if (stragglerDetector != null
-                    && (stragglerDetector.isLate(quiet)
-                            || (!attempt.isHedge && stragglerDetector.isInTail(quiet))
-                            || network.isSilent(attempt.node))) {
-                boolean mayCross =
-                        hedgesAcrossSites && stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR));
-                List<Item> late = attempt.items.stream()
-                        .filter(item -> !item.answered && item.askedBy.getLast() == attempt)
-                        .toList();
-                Predicate<Member> allowed =
-                        node -> !network.isSuspect(node) && (mayCross || network.isAtThisSite(node));
-                assign(late, item -> candidatesForHedge(item, allowed), taskGroup);
+            Duration atWork = network.isAtThisSite(attempt.node) ? quiet : quiet.minus(TRIP_TO_ANOTHER_SITE);
+            if (stragglerDetector == null || !attempt.nextHedge.isOver()) {
+                continue;
+            }
+            boolean isSure = stragglerDetector.isLate(quiet) || network.fitnessOf(attempt.node) == Fitness.DOWN;
+            if (isSure || (!attempt.isHedge && stragglerDetector.isInTail(atWork))) {
+                attempt.nextHedge = new IdleTimeout(PAUSE);
+                // The call may end before its connection would ping, and a frozen node would then be asked for ever.
+                network.doubt(attempt.node);
+                boolean isOnBudget = !isSure && stragglerDetector.areBrief();
+                if (!isOnBudget || outstandingRequests.mayHedge()) {
+                    int before = running.size();
+                    hedge(attempt, stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR)), taskGroup);
+                    outstandingRequests.hedged(isOnBudget ? running.size() - before : 0);
+                }
             }
         }
+    }
+
+    private void hedge(Attempt straggler, boolean isVeryLate, TaskGroup taskGroup) {
+        List<Item> late = straggler.items.stream()
+                .filter(item -> !item.answered && item.askedBy.getLast() == straggler)
+                .toList();
+        Predicate<Member> allowed =
+                node -> !network.isSuspect(node) && ((hedgesAcrossSites && isVeryLate) || network.isAtThisSite(node));
+        assign(late, item -> candidatesForHedge(item, allowed), taskGroup);
     }
 
     private void collectLeftovers(Attempt ended) {
@@ -330,7 +350,7 @@ public final class ScatterGather<T> {
             outstandingRequests
                     .choose(
                             keyOf.applyAsInt(item.value),
-                            withoutSpared(candidates.apply(item)),
+                            withoutSpared(network.fittestOf(candidates.apply(item))),
                             node -> shares.getOrDefault(node, List.of()).size())
                     .ifPresent(node ->
                             shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(item));
@@ -340,6 +360,7 @@ public final class ScatterGather<T> {
             running.add(attempt);
             if (stragglerDetector != null && !attempt.isHedge) {
                 stragglerDetector.started();
+                outstandingRequests.earnHedge();
             }
             taskGroup.start(() -> attempt.run(taskGroup));
         });
@@ -399,6 +420,9 @@ public final class ScatterGather<T> {
         final boolean isHedge;
         final Stopwatch quiet = new Stopwatch();
         final BitSet offered = new BitSet();
+
+        /** Its items may have no other holder, and must not all be looked up again at every tick. */
+        IdleTimeout nextHedge = new IdleTimeout(Duration.ZERO);
 
         @Nullable
         Throwable failure;
