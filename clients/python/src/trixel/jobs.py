@@ -84,10 +84,11 @@ class _Result:
         assembly.finish()
         return download.report()
 
-    def in_memory(self, max_bytes: int) -> xr.Dataset:
+    def in_memory(self, max_bytes: int, *, warns: bool = True) -> xr.Dataset:
         with Assembly(table := MemoryTable(max_bytes)) as assembly:
             report = self._into(assembly)
-        _warn(report)
+        if warns:
+            _warn(report)
         return self._labelled(table.header.decoded(table.values), report["job"])
 
     def in_file(self, path: str | os.PathLike[str]) -> Path:
@@ -236,9 +237,9 @@ class Submission:
             "refusal": plan.refusal or None,
         }
 
-    def compute(self, max_bytes: int) -> xr.Dataset:
+    def compute(self, max_bytes: int, *, warns: bool = True) -> xr.Dataset:
         self._request.max_result_bytes = int(min(max_bytes, 2**62))
-        return _Result(self._federation, self._request, self._regions, self._finish).in_memory(max_bytes)
+        return _Result(self._federation, self._request, self._regions, self._finish).in_memory(max_bytes, warns=warns)
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         return _Result(self._federation, self._request, self._regions).in_file(path)

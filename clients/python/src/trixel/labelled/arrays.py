@@ -158,10 +158,12 @@ def _step(
         return GroupBy(plain, job, own, again if isinstance(plain, groups.Grouping) else None)
     if spellings.pairs_levels_otherwise(job, plain):
         return _of_job(job, operands)
-    if job is None and isinstance(first := arguments[0], _Shaped) and type(plain) is type(_bare(first)):
+    result = _shaped(plain, job)
+    if job is None and isinstance(first := arguments[0], _Shaped) and type(result) is type(first):
         # A copy, or new attributes.
-        job = first._spelling.job if _job(first) is not None and first._spelling.holds_for(plain) else None
-    return _shaped(plain, job)
+        if _job(first) is not None and first._spelling.holds_for(result):
+            object.__setattr__(result, "_spelling", first._spelling)
+    return result
 
 
 def _method(name: str) -> Callable[..., Any]:
@@ -268,7 +270,7 @@ class _Shaped(_Values):
         plain = _bare(self)
         if (job := self._reduction()) is None or not (sources.nodes_in(plain) or spellings.reads_variables(job)):
             return running.computed(plain, max_bytes)
-        return spellings.finished(job.compute(max_bytes=max_bytes), plain)
+        return spellings.finished(job.compute(max_bytes=max_bytes), plain, self._spelling)
 
     def explain(self) -> dict[str, Any]:
         """Estimates the jobs' tiles, cells and bytes without running them, and says which part runs where."""
@@ -279,7 +281,7 @@ class _Shaped(_Values):
     def open(self) -> xr.Dataset:
         """The result as a lazy dataset, whose chunks are computed and fetched as they are read."""
         if (job := self._reduction()) is not None:
-            return cast(xr.Dataset, spellings.finished(job.open(), self))
+            return cast(xr.Dataset, spellings.finished(job.open(), _bare(self), self._spelling))
         plain = _bare(self)
         return cast(
             xr.Dataset, plain if isinstance(plain, xr.Dataset) else plain.to_dataset(name=plain.name or "value")

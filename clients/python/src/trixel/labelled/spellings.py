@@ -18,10 +18,11 @@ class Spelling(NamedTuple):
     job: Lazy[Any]
     values: list[Any]
     indexes: dict[Any, Any]
+    attributes: dict[Any, Any]
 
     @classmethod
     def of(cls, x: Any, job: Lazy[Any]) -> Self:
-        return cls(job, _values(x), dict(x.indexes))
+        return cls(job, _values(x), dict(x.indexes), dict(x.attrs))
 
     def holds_for(self, x: Any) -> bool:
         own = x.indexes
@@ -40,6 +41,8 @@ def _values(x: Any) -> list[Any]:
 def fits(job: Any, plain: xr.DataArray | xr.Dataset) -> bool:
     """Whether a job's values are of the same kind. Its times are numbers, for one."""
     if not isinstance(job, QueryDataset if isinstance(plain, xr.Dataset) else QueryArray):
+        return False
+    if not all(isinstance(name, str) for name in job._query.entries):
         return False
     kinds = {each.dtype.kind for each in (plain.data_vars.values() if isinstance(plain, xr.Dataset) else [plain])}
     return {*job.dims} == {*plain.dims} and (kinds <= {*"biuf"} or job._is_time())
@@ -72,10 +75,20 @@ def for_rising_axes(x: Any, labels: Mapping[str, Any]) -> dict[str, Any]:
     return found
 
 
-def finished(result: Any, plain: Any) -> Any:
-    """A job's result with the single labels and the types that xarray's has."""
-    single = {name: each.variable for name, each in plain.coords.items() if not each.dims}
-    result = result.assign_coords({name: each for name, each in single.items() if name not in result.coords})
+def finished(result: Any, plain: Any, spelling: Spelling) -> Any:
+    """A job's result with the further coordinates and the types that xarray's has, and attributes that the user set."""
+    result = result.drop_vars([name for name in ("time", *MAP) if name in result.coords and name not in plain.coords])
+    for name, each in plain.coords.items():
+        if name not in result.coords and all(dim in result.indexes and dim in plain.indexes for dim in each.dims):
+            own = xr.DataArray(each.variable, {dim: plain.indexes[dim] for dim in each.dims})
+            result = result.assign_coords({name: own.reindex({dim: result.indexes[dim] for dim in each.dims}).variable})
+    result = result.assign_attrs(
+        {
+            name: each
+            for name, each in plain.attrs.items()
+            if not np.array_equal(np.asarray(spelling.attributes.get(name), object), np.asarray(each, object))
+        }
+    )
 
     def typed(own: xr.DataArray, like: xr.DataArray) -> xr.DataArray:
         is_whole = like.dtype.kind in "biu" and isinstance(own.variable._data, np.ndarray) and own.notnull().all()

@@ -1,7 +1,6 @@
 """Computes a graph: on the nodes as far as they can, and the rest with numpy, all at one snapshot."""
 
 import json
-import warnings
 from collections.abc import Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -12,7 +11,7 @@ import xarray as xr
 
 from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
-from trixel.errors import CoverageWarning, Refused
+from trixel.errors import Refused
 from trixel.jobs import MAX_BYTES, Submission
 from trixel.lazy import graph, in_numpy
 from trixel.lazy.graph import Index, Node, Reduced, Values, View
@@ -83,8 +82,10 @@ def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Valu
 
 
 def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current: Run) -> dict[Node, Values]:
-    with warnings.catch_warnings(action="ignore", category=CoverageWarning):
-        result = Submission(catalog, query, finish=lambda result: result).compute(max(current.max_bytes, MAX_BYTES))
+    # A shift has no partner at one end, say, and the user asked for no match.
+    result = Submission(catalog, query, finish=lambda result: result).compute(
+        max(current.max_bytes, MAX_BYTES), warns=False
+    )
     current.attributes.append(result.attrs)
     return {node: at_places(result[f"value{n}"], node, placed) for n, (node, placed) in enumerate(nodes.items())}
 

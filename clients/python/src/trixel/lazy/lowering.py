@@ -4,7 +4,6 @@ A reduction becomes a job that visits the cells of one of its views, the *driver
 no time, `lat` or `lon` are loops. Other reductions are stages, and local arrays are formulas of the coordinates.
 """
 
-from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import reduce
 
@@ -13,13 +12,11 @@ import numpy as np
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, drivers, graph, tables
-from trixel.lazy.cellwise import cellwise, is_ever_nan, where
+from trixel.lazy import arithmetic, drivers, graph, periods, rewrites, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
-from trixel.lazy.moves import moved
 from trixel.lazy.places import Placed, Source, covering, used
 from trixel.lazy.tables import Dates, Field
-from trixel.query import aggregates, grouping, limits
+from trixel.query import aggregates, grouping
 from trixel.query.expression import (
     EARLIER,
     NULL,
@@ -33,13 +30,11 @@ from trixel.query.expression import (
     number,
     rewrite,
 )
-from trixel.query.frames import CYCLES, MAP, Cells, Classes, Grid, Join, Reduction, Stored, Variable
+from trixel.query.frames import MAP, Cells, Classes, Grid, Join, Reduction, Stored, Variable
 from trixel.query.model import Pooling, Query
 
 _ZERO = Number(0)
 _SHORT_AXIS, _MAX_VISITS = 64, 10**10
-# A formula is written out as a tree. A part of over so many steps becomes a stage.
-_MAX_TREE = 1200
 _MAX_STAGE_LEVELS = 1_000_000
 
 
@@ -55,6 +50,13 @@ class _NotAlongTimeError(LackingError):
     def __init__(self, node: Scanned) -> None:
         super().__init__(node)
         self.scan = node
+
+
+class _LargeTableError(LackingError):
+    def __init__(self, table: Local, user: Node, driver: drivers.Driver) -> None:
+        super().__init__(user)
+        self.table, self.user, self.driver = table, user, driver
+        self.operation += f" with a local array of {table.values.size:,} values, which store.ingest could send them"
 
 
 class Lowering:
@@ -105,7 +107,18 @@ class Lowering:
                 is_affordable = length <= _SHORT_AXIS or (self._is_last_resort and length * scan.size <= _MAX_VISITS)
                 if not is_affordable or scan.restarts or scan.function == "cumprod":
                     raise LackingError(scan) from None
-                staged[scan] = _over_earlier_places(scan)
+                staged[scan] = rewrites.over_earlier_places(scan)
+            except _LargeTableError as error:
+                origin = next(each for each in graph.walk(node) if isinstance(each, Source))
+                parts = (
+                    rewrites.in_stages(error.table, error.driver, origin)
+                    if origin.name and error.user is node
+                    else None
+                )
+                if parts is None:
+                    raise
+                node = rewrites.substituted(node, error.table, parts)
+                staged = {}
 
     def _windowed(self, node: Windowed) -> Placed:
         """A join with all the steps within some time, which must be just so many for each."""
@@ -139,51 +152,13 @@ class Lowering:
         )
 
 
-def _over_earlier_places(scan: Scanned) -> Node:
-    """The same values as a reduction, for each place, of all those up to it."""
-    (x,), shape = scan.arguments, (*scan.shape, scan.shape[scan.axis])
-    *index, place = graph.identity(shape)
-    terms = graph.take(x, tuple(index), shape)
-    own, other = (Local(shape, np.dtype(int), each) for each in (place, index[scan.axis]))
-    terms = where(Cellwise(shape, np.dtype(bool), (other, own), np.less_equal), terms, np.nan)
-    if scan.function == "ffill":
-        found: Node = graph.reduced("at_max", [terms, other], [scan.axis], scan.dtype)
-    else:
-        found = graph.reduced(scan.function.removeprefix("cum"), [terms], [scan.axis], scan.dtype)
-    if scan.function == "cumsum" and is_ever_nan(x):
-        counted = graph.reduced("count", [terms], [scan.axis], int)
-        found = where(cellwise(np.greater, counted, np.arange(shape[-1])), found, np.nan)
-    return moved(found, np.moveaxis, -1, scan.axis)
-
-
-def _too_large(roots: Sequence[Node]) -> dict[Node, Node]:
-    sizes: dict[Node, int] = {}
-    found: dict[Node, Node] = {}
-
-    def size(node: Node) -> int:
-        if node not in sizes:
-            own = [size(each) for each in node.inputs] if isinstance(node, Cellwise | Scanned) else [1]
-            # A running value is written again wherever another reads it.
-            times_written = 2 if isinstance(node, Scanned) else 1
-            while times_written * sum(own) > _MAX_TREE:
-                largest = node.inputs[own.index(max(own))]
-                found[largest], sizes[largest] = largest, 1
-                own = [sizes[each] for each in node.inputs]
-            sizes[node] = 1 + times_written * sum(own)
-        return sizes[node]
-
-    for root in roots:
-        size(root)
-    return found
-
-
 class _Job:
     """`staged` has steps that it is to read from a stage, each with the node that gives the same values."""
 
     def __init__(self, lowering: Lowering, node: Reduced, staged: dict[Node, Node]) -> None:
         self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
-        staged = _too_large(node.inputs) | staged
+        staged = rewrites.too_large(node.inputs) | staged
         steps = list(
             graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned) and each not in staged)
         )
@@ -285,7 +260,10 @@ class _Job:
             found = None
             match node:
                 case Local() if node.dtype.kind in "biuf":
-                    found = self._table(node.values)
+                    try:
+                        found = self._table(node.values)
+                    except tables.TooLargeError:
+                        raise _LargeTableError(node, self._node, self._driver) from None
                 case _ if node in self._read_whole:
                     found = self._read(node) if node in self._views else NULL
                 case Cellwise():
@@ -417,35 +395,4 @@ class _Job:
         if [self._dimensions.get(axis) for axis in varying(key.codes.values)] != [["time"]]:
             return None
         stamps, codes = self._driver.labels["time"].ravel(), key.codes.values.ravel()
-        is_in = ~np.isnan(stamps) & (codes >= 0) & (codes < key.groups)
-        stamps, codes = stamps[is_in], codes[is_in].astype(int)
-        for grouped, name, own, edges in self._groupings(frame, stamps, codes) if len(codes) else ():
-            labels = np.full(key.groups, np.nan)
-            labels[codes] = own
-            if np.array_equal(labels[codes], own) and len(used(labels)) == len(np.unique(codes)) > 1:
-                return grouped, name, labels, edges
-        return None
-
-    def _groupings(
-        self, frame: Reduction, stamps: Values, codes: Values
-    ) -> Iterator[tuple[Reduction, str, Values, Values | None]]:
-        shape, firsts = frame.shape, np.sort(stamps[np.unique(codes, return_index=True)[1]])
-        if len(np.unique(codes)) == 1 + np.count_nonzero(np.diff(codes[np.argsort(stamps)])):
-            hours = int(np.median(np.diff(firsts))) // times.HOUR if len(firsts) > 1 else 0
-            lengths = {"year": (365, 366), "season": (90, 92), "month": (28, 31)}
-            periods = [
-                name for name, (low, high) in lengths.items() if len(firsts) < 4 or 0.9 * low <= hours / 24 <= high
-            ]
-            periods += [{1: "hour", 24: "day"}.get(hours, f"{hours}h")] if hours else []
-            for period in periods:
-                edges = limits.period_edges(grouped := replace(frame, time=period), (), self._lowering.coverage)
-                if edges is not None and len(edges) and edges[0] <= stamps.min() and stamps.max() < edges[-1]:
-                    yield (
-                        grouped,
-                        "time",
-                        edges[edges.searchsorted(stamps, "right") - 1].astype(float),
-                        edges.astype(float),
-                    )
-        parts = Dates(stamps, shape.calendar, is_noleap=shape.is_noleap).parts
-        for cycle in CYCLES.values():
-            yield replace(frame, time=cycle.dimension), cycle.dimension, parts[cycle.field], None
+        return periods.recognised(self._lowering.coverage, frame, stamps, codes, key.groups)

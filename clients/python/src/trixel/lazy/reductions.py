@@ -1,7 +1,6 @@
 """numpy's reductions and scans, and the sums that differences and products come to."""
 
 import re
-import warnings
 from collections.abc import Sequence
 from functools import partial, reduce
 from typing import Any
@@ -34,8 +33,9 @@ def reduction(name: str, x: Node, axis: Any = None, *, keys: Sequence[Key] = (),
         return reduction("max" if function == "any" else "min", astype(x, bool), axes, keys=keys)
     if function == "sum" and (gappy := _without_zeros_for_nan(x)):
         x, skips = gappy, True
-    with warnings.catch_warnings(action="ignore"):
-        sample = 0 if function == "count" else getattr(np, function)(np.zeros(1, x.dtype), **options)
+    sample = (
+        0 if function == "count" else getattr(np, function)(np.zeros(1, x.dtype), *[0.5] * (function == "quantile"))
+    )
     dtype = wanted or np.asarray(sample).dtype
     if function == "median":
         function, options = "quantile", {"q": 0.5}
