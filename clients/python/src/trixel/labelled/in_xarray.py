@@ -24,6 +24,9 @@ def mapped(change: Callable[[Any], Any], value: Any) -> Any:
 
 
 def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any], job: Any) -> Any:
+    if any(isinstance(each, GroupBy) for each in arguments):
+        # In arithmetic on chunked groups, xarray would give the other operand to Dask.
+        arguments = [_deferred(each) for each in arguments]
     first, *others = arguments
     if name == "sel" and job is not None:
         parent, labels = sources.with_jobs_selection(first, dict(*others, **options), job)
@@ -49,6 +52,12 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
                 raise
     _check_overlap(result, arguments)
     return result
+
+
+def _deferred(x: Any) -> Any:
+    if isinstance(x, xr.Dataset):
+        return x.map(_deferred, keep_attrs=True)
+    return x.copy(data=Deferred(methods.node_of(x))) if isinstance(x, xr.DataArray) else x
 
 
 def loaded(x: Any) -> Any:

@@ -64,6 +64,9 @@ def fetched(job: Lazy[Any], lacking: str | None, max_bytes: int) -> xr.DataArray
     found = {name: _of_entry(entry, data, query.shape) for name, entry in query.entries.items()}
     if isinstance(job, QueryArray) and job._is_time():
         return data["time"]
+    for name in ("lat", "lon") if isinstance(job, QueryArray) and not variables else ():
+        if found[job.name].variable.equals(data[name].variable):
+            return data[name]
     result = xr.Dataset(found, data.coords, data.attrs | {"snapshot": coverage.catalog.version})
     return result[job.name].assign_attrs(snapshot=coverage.catalog.version) if isinstance(job, QueryArray) else result
 
@@ -82,7 +85,7 @@ def _of_entry(entry: Expression, data: xr.Dataset, shape: Any) -> xr.DataArray:
             case Text(text="lat"):
                 return data.lat
             case Text(text="lon"):
-                return wrapped((data.lon * MICRO).round()) / MICRO
+                return data.lon.copy(data=wrapped((data.lon.values * MICRO).round()) / MICRO)
             case Text(text=text) if text.startswith("date("):
                 return xr.DataArray(times.period_of(text[6:-2], shape.calendar)[0] / times.DAY)
             case Text(text="time"):
