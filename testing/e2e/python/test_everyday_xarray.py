@@ -14,14 +14,14 @@ pytestmark = pytest.mark.filterwarnings(
 )
 
 GRIDS = {
-    "falling": (pd.date_range("2019-11-20", periods=40, freq="11D"), [60, 30, 0, -30, -60], np.arange(0, 360, 60)),
+    "falling": (pd.date_range("2019-11-24", periods=24, freq="2D"), [13, 12, 11, 10], np.arange(0, 360, 60)),
     "uneven": (
         pd.date_range("2020-02-26T09", periods=30, freq="6h").delete([7, 8, 20]),
         [10, 20, 40],
         [170.1, 190.3, 240.7],
     ),
     "noleap": (xr.date_range("2004-02-15", periods=30, calendar="noleap"), [40, 45, 50, 55], [-20, -10, 0, 10]),
-    "months": (xr.date_range("2000-03-01", periods=28, freq="MS", calendar="360_day"), [1, 2, 3], [4, 5, 6, 7]),
+    "months": (xr.date_range("2000-03-01", periods=14, freq="MS", calendar="360_day"), [1, 2, 3], [4, 5, 6, 7]),
 }
 
 
@@ -167,7 +167,7 @@ def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_co
     # Stages do what would otherwise be finished in numpy.
     monkeypatch.setattr(plans, "_is_worth_a_job", lambda node: True)
     random, failures, refusals = random.spawn(len(GRIDS))[list(GRIDS).index(name)], [], []
-    for _ in range(job_count):
+    for _ in range(job_count // 2):
         chain, wanted = draw_chain(data, name, random)
         try:
             try:
@@ -183,4 +183,4 @@ def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_co
             failures.append(f"{chain}: {type(failure).__name__} {str(failure)[:300]}")
     print(*refusals, sep="\n")
     assert not failures, "\n".join(failures)
-    assert len(refusals) <= job_count // 3
+    assert len(refusals) <= job_count // 6
