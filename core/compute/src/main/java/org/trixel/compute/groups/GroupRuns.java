@@ -1,6 +1,7 @@
 package org.trixel.compute.groups;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The groups in space along one row of a band, run-length encoded. Run {@code i} has the columns from {@code starts[i]}
@@ -11,11 +12,25 @@ public final class GroupRuns {
     final int[] starts;
     final int[] ends;
     final long[] groups;
+    private final boolean runEastward;
 
     GroupRuns(int[] starts, int[] ends, long[] groups) {
         this.starts = starts;
         this.ends = ends;
         this.groups = groups;
+        runEastward = IntStream.range(1, groups.length).allMatch(run -> starts[run] >= ends[run - 1]);
+    }
+
+    /** No run before this one has any column from {@code from} on. */
+    int firstReaching(int from) {
+        int found = runEastward ? Arrays.binarySearch(ends, from) : -1;
+        return found < 0 ? ~found : found + 1;
+    }
+
+    /** No run from this one on has any column below {@code to}. */
+    int firstBeyond(int to) {
+        int found = runEastward ? Arrays.binarySearch(starts, to) : count();
+        return found < 0 ? ~found : found;
     }
 
     public int count() {

@@ -1,5 +1,6 @@
 package org.trixel.compute.groups;
 
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.Moments;
@@ -34,6 +35,11 @@ public final class GroupSink {
     private int from;
     private int to;
 
+    // Those runs of the latest call that may lie between the two.
+    private @Nullable GroupRuns latest;
+    private int firstRun;
+    private int endRun;
+
     /** By column. A run's total is the difference of two, which spares a loop whose length no branch could foresee. */
     private long[] prefixes = {};
 
@@ -47,8 +53,21 @@ public final class GroupSink {
      *
      * @param counts how many values each column has
      */
+    @SuppressWarnings("ReferenceEquality") // Each step of a row comes with the very same runs.
     public void enter(GroupRuns runs, int from, int to, int period, int category, int[] counts, int origin) {
         makeRoom(runs.count(), to);
+        // Near a trixel's edge most of a row has no cells.
+        while (from < to && counts[origin + to - 1] == 0) {
+            to--;
+        }
+        while (from < to && counts[origin + from] == 0) {
+            from++;
+        }
+        if (runs != latest || from != this.from || to != this.to) {
+            latest = runs;
+            firstRun = runs.firstReaching(from);
+            endRun = runs.firstBeyond(to);
+        }
         this.from = from;
         this.to = to;
         long[] before = prefixes;
@@ -59,7 +78,7 @@ public final class GroupSink {
         }
         before[to] = sum;
         int found = 0;
-        for (int run = 0; sum != 0 && run < runs.count(); run++) {
+        for (int run = firstRun; sum != 0 && run < endRun; run++) {
             int start = Math.min(to, Math.max(from, runs.starts[run]));
             int end = Math.max(start, Math.min(to, runs.ends[run]));
             long count = before[end] - before[start];

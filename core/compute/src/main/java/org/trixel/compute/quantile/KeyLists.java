@@ -12,6 +12,8 @@ final class KeyLists {
     private static final int FIRST_LENGTH = 2 * KeyLoops.SLACK;
     private static final int MAX_LENGTH = 1 << 14;
 
+    private static final int SHARE_KEPT = 8;
+
     private final long maxBytes;
     private long[][] lists = {};
     private int[] lengths = {};
@@ -74,9 +76,20 @@ final class KeyLists {
         return spares.getFirst();
     }
 
-    /** At the end of a tile, when all lists have been taken. */
+    /** At the start of a tile, whose memory the lists that were kept then count as. */
+    void charge() {
+        MemoryAccount.current().add(MemoryUse.PATCHES, bytesHeld);
+    }
+
+    /** At the end of a tile, when all lists have been taken. A small tile's are kept, since growing them costs as much as filling them. */
     void release() {
-        spares.clear();
-        bytesHeld = 0;
+        if (bytesHeld > maxBytes / SHARE_KEPT) {
+            spares.clear();
+            bytesHeld = 0;
+        }
+    }
+
+    long bytesHeld() {
+        return bytesHeld;
     }
 }

@@ -74,6 +74,7 @@ public final class QuantileCandidates implements ValueState {
     /** For one tile of the first pass. It ends with {@link #stopListing}. */
     public void startListing() {
         isListing = true;
+        lists.charge();
     }
 
     /** {@linkplain #settle Settles} the groups that are left, whose indexes are below {@code used}. */
@@ -221,6 +222,6 @@ public final class QuantileCandidates implements ValueState {
 
     @Override
     public long bytesHeld() {
-        return histograms.bytesHeld();
+        return histograms.bytesHeld() + lists.bytesHeld();
     }
 }
