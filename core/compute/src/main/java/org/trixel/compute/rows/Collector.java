@@ -1,0 +1,37 @@
+package org.trixel.compute.rows;
+
+/** The row engine's aggregation operator: adds the cells that a {@link Walk} keeps to the states of some aggregates. */
+interface Collector {
+    /** Once the line's conditions have been tested, if it keeps a cell. */
+    void load();
+
+    /** Takes the line's chosen rows. It may hold them back until {@link #flush}. */
+    void add();
+
+    /** Called before the groups in space, or the walk, change. */
+    void flush();
+
+    /** Divides a scan's aggregates among collectors. Those that read the same stored values share their work. */
+    static List<Collector> of(ScanState state, Walk walk, Formula.Leaves leaves) {
+        List<Collector> collectors = new ArrayList<>();
+        Map<Set<Expression.Value>, List<ScanState.Target>> byValues = new LinkedHashMap<>();
+        for (ScanState.Target target : state.targets()) {
+            Set<Expression.Value> values = Set.copyOf(ExpressionInputs.of(target.argument()).values());
+            byValues.computeIfAbsent(values, _ -> new ArrayList<>()).add(target);
+        }
+        for (List<ScanState.Target> targets : byValues.values()) {
+            Supplier<Collector> general = () -> new FormulaCollector(state, targets, List.of(), walk, leaves);
+            collectors.add(
+                    targets.size() == 1
+                                    && targets.getFirst().argument() instanceof Expression.Value value
+                                    && targets.getFirst().state() instanceof Moments moments
+                                    && moments.needsOnly(CodeCollector.SUPPORTED_PARTS)
+                            ? new CodeCollector(state, moments, walk, leaves.operandOf(value), general)
+                            : general.get());
+        }
+        if (!state.pairTargets().isEmpty()) {
+            collectors.add(new FormulaCollector(state, List.of(), state.pairTargets(), walk, leaves));
+        }
+        return collectors;
+    }
+}

@@ -1,0 +1,181 @@
+package org.trixel.compute.rows;
+
+/**
+ * A condition on one value of a join that has a {@link PointMap}. It is tested once for each of the partner's cells, on
+ * the partner's own lines. Each driving cell then takes one word, for all its steps.
+ */
+final class PartnerCondition implements Condition {
+    private static final long CACHE_BYTES = 2 << 20;
+
+    private record PatchKey(Partner.Held held, int layer) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // The very same array is meant.
+    private record BlockKey(int block, int[] numbers, int layer) {}
+
+    /** @param words by place, with a bit for each driving step */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+    private record Tested(int[] words, long[] complete) {}
+
+    private final Expression.Value value;
+    private final Walk walk;
+    private final Partner partner;
+    private final BoundsFilter bounds;
+    private final int whenMissing;
+
+    private final Line partnerLine = new Line();
+    private final StoredLayer stored = new StoredLayer(partnerLine);
+    private final Condition test;
+    private final RecentValues<PatchKey, int[]> ofPatches =
+            RecentValues.ofBytes(CACHE_BYTES, lines -> 100 + (long) Integer.BYTES * lines.length);
+    private final RecentValues<BlockKey, Tested> ofBlocks =
+            RecentValues.ofBytes(CACHE_BYTES, _ -> (long) Integer.BYTES * GridPatch.MAX_CELLS);
+
+    /** By segment, for one row of blocks. */
+    private final @Nullable Tested[] blocks = new Tested[COLUMNS];
+
+    /** The words of one of the partner's rows, by driving column, and a bit for each segment that they have. */
+    private final int[] carried = new int[COLUMNS];
+
+    private long carriedSegments;
+    private int carriedRow;
+    private final int[] folded = new int[COLUMNS];
+    private long stamp;
+
+    PartnerCondition(Expression condition, Expression.Value value, Walk walk, Partner partner) {
+        MemoryAccount.current().add(MemoryUse.FORMULAS, 2 * DecodedLine.BYTES);
+        this.value = value;
+        this.walk = walk;
+        this.partner = partner;
+        bounds = BoundsFilter.of(condition, value.join());
+        whenMissing = ValueCondition.holdsFor(condition, Double.NaN) ? -1 : 0;
+        test = new ValueCondition(condition, partnerLine, new OneLeaf(stored));
+        partner.onLeaving(() -> {
+            ofPatches.clear();
+            ofBlocks.clear();
+            stored.leave();
+        });
+    }
+
+    private record OneLeaf(Operand operand) implements Formula.Leaves {
+        @Override
+        public Supplier<Operand> operandOf(Expression.Value value) {
+            return () -> operand;
+        }
+
+        @Override
+        public Formula.Loader loaderOf(Expression input) {
+            throw new IllegalArgumentException("The condition reads one value alone");
+        }
+
+        @Override
+        public double latitudeOf(int row) {
+            throw new IllegalArgumentException("The condition reads one value alone");
+        }
+    }
+
+    @Override
+    public int[] passing() {
+        Line line = walk.line;
+        PointMap map = requireNonNull(walk.layout.reaches.get(value.join()).points);
+        if (line.fold == 1) {
+            carry(map, line.number);
+            return carried;
+        }
+        Arrays.fill(folded, 0);
+        WordLoops loops = WordLoops.best();
+        for (int row = line.firstRow(); row < line.firstRow() + line.fold; row++) {
+            if (walk.layout.cells[row] != 0) {
+                carry(map, row);
+                loops.move(carried, 0, walk.pass.steps, line.shiftOf(row), folded, 0, COLUMNS);
+            }
+        }
+        return folded;
+    }
+
+    private void carry(PointMap map, int row) {
+        int partnerRow = map.rows[row];
+        if (stamp != walk.stamp || partnerRow != carriedRow) {
+            if (stamp != walk.stamp || partnerRow >> 5 != carriedRow >> 5) {
+                Arrays.fill(blocks, 0, map.segments.length, null);
+                Arrays.fill(carried, whenMissing);
+            }
+            stamp = walk.stamp;
+            carriedRow = partnerRow;
+            carriedSegments = 0;
+        }
+        for (int number = 0; partnerRow != PointMap.OUTSIDE && number < map.segments.length; number++) {
+            long segment = map.segments[number];
+            long cells = walk.layout.cells[row] & segment;
+            if (cells != 0) {
+                int first = Long.numberOfTrailingZeros(segment);
+                Tested block = blockAt(number, map.columns[first]);
+                if (!map.areAmong(cells, block.complete[partnerRow % ROWS])) {
+                    throw partner.haloIsIncomplete();
+                }
+                if ((carriedSegments >>> number & 1) == 0) {
+                    carriedSegments |= 1L << number;
+                    pick(block.words, partnerRow % ROWS * COLUMNS, map.columns, first, first + Long.bitCount(segment));
+                }
+            }
+        }
+    }
+
+    private void pick(int[] words, int start, int[] columns, int from, int to) {
+        int[] out = carried;
+        for (int x = from; x < to; x++) {
+            out[x] = words[start + (columns[x] & COLUMNS - 1)];
+        }
+    }
+
+    private Tested blockAt(int segment, int column) {
+        Tested block = blocks[segment];
+        if (block == null) {
+            int[] numbers = walk.pass.partnerSteps.get(value.join()).firsts;
+            BlockKey key = new BlockKey(partner.blockOf(carriedRow, column), numbers, walk.pass.layerOf(value));
+            block = blocks[segment] = ofBlocks.get(key, this::testBlock);
+        }
+        return block;
+    }
+
+    private Tested testBlock(BlockKey key) {
+        Partner.Block block = partner.block(key.block, key.numbers);
+        int[] words = new int[GridPatch.MAX_CELLS];
+        int unmatched = walk.pass.partnerSteps.get(value.join()).unmatched & whenMissing;
+        if (unmatched != 0) {
+            Arrays.fill(words, unmatched);
+        }
+        WordLoops loops = WordLoops.best();
+        for (Partner.Share share : block.shares()) {
+            int[] lines = ofPatches.get(new PatchKey(share.held(), key.layer), this::testPatch);
+            int fold = share.held().slots.fold();
+            long[] cells = share.held().patch.rowMasks();
+            for (int row = 0; lines.length > 0 && row < ROWS; row++) {
+                int first = (row & fold - 1) * share.held().slots.steps();
+                if (cells[row] != 0) {
+                    loops.move(lines, row / fold * COLUMNS, share.steps() << first, share.shift() - first, words, row * COLUMNS, COLUMNS);
+                }
+            }
+        }
+        return new Tested(words, block.complete());
+    }
+
+    /** The words of the cells that pass, line after line; or none, if the patch's bounds show that none does. */
+    private int[] testPatch(PatchKey key) {
+        GridPatch patch = key.held.patch;
+        if (bounds.rulesOut(patch)) {
+            return new int[0];
+        }
+        Slots slots = key.held.slots;
+        int steps = partner.neededSteps(key.held);
+        int wanted = slots.ofSteps(steps);
+        int[] lines = new int[slots.lines() * COLUMNS];
+        partnerLine.enter(slots);
+        stored.enter(patch, key.layer, steps);
+        for (int line = 0; line < slots.lines(); line++) {
+            if (partnerLine.moveTo(line, patch.rowMasks(), wanted) && partnerLine.narrow(test.passing())) {
+                System.arraycopy(partnerLine.keep, 0, lines, line * COLUMNS, COLUMNS);
+            }
+        }
+        return lines;
+    }
+}

@@ -1,0 +1,103 @@
+package org.trixel.compute.rows;
+
+/** A match with one partner for each cell, which takes rows to rows and columns to columns, for one driving patch. */
+final class PointMap {
+    static final int OUTSIDE = -1;
+
+    /** The partner's, by driving row and by driving column; or {@link #OUTSIDE}. */
+    final int[] rows;
+
+    final int[] columns;
+
+    /** Bitmaps of neighbouring driving columns, whose partners run eastward within one block. */
+    final long[] segments;
+
+    /** The block in which every cell finds its partner at its own place, or {@link #OUTSIDE}. */
+    final int alignedBlock;
+
+    final int unmatched;
+
+    private PointMap(RectilinearGrid grid, long[] cells, int[] rows, int[] columns) {
+        this.rows = rows;
+        this.columns = columns;
+        long[] found = new long[COLUMNS];
+        int count = 0;
+        long inside = 0;
+        long moved = 0;
+        for (int x = 0; x < COLUMNS; x++) {
+            if (columns[x] != OUTSIDE) {
+                boolean follows = x > 0 && columns[x] >= columns[x - 1] && columns[x] >> 6 == columns[x - 1] >> 6;
+                count += follows ? 0 : 1;
+                found[count - 1] |= 1L << x;
+                inside |= 1L << x;
+                moved |= count > 1 || columns[x] % COLUMNS != x ? 1L << x : 0;
+            }
+        }
+        segments = Arrays.copyOf(found, count);
+        int without = 0;
+        int corner = OUTSIDE;
+        for (int row = 0; row < ROWS; row++) {
+            without += Long.bitCount(rows[row] == OUTSIDE ? cells[row] : cells[row] & ~inside);
+            if (cells[row] != 0) {
+                corner = corner == OUTSIDE ? rows[row] & -ROWS : corner;
+                count += (cells[row] & moved) != 0 || rows[row] != corner + row ? 1 : 0;
+            }
+        }
+        unmatched = without;
+        alignedBlock = without == 0 && count == 1 && corner >= 0
+                ? PartnerGrid.blockOf(grid, corner, columns[Long.numberOfTrailingZeros(inside)])
+                : OUTSIDE;
+    }
+
+    /** For a match by {@code cell}, or by {@code offset}, which is so many rows and columns from that. */
+    static PointMap of(RectilinearGrid grid, Layout layout, int north, int east) {
+        GridExtents extents = GridExtents.of(grid);
+        int[] rows = extents.rowsOf(layout.latitudes);
+        int[] columns = extents.columnsOf(layout.longitudes);
+        for (int row = 0; row < ROWS; row++) {
+            long shifted = (long) rows[row] + north;
+            rows[row] = rows[row] >= 0 && shifted >= 0 && shifted < grid.rows() ? (int) shifted : OUTSIDE;
+        }
+        for (int x = 0; x < COLUMNS; x++) {
+            long shifted = (long) columns[x] + east;
+            int wrapped = Math.floorMod(shifted, grid.columns());
+            columns[x] = columns[x] >= 0 && (wrapped == shifted || extents.wraps()) ? wrapped : OUTSIDE;
+        }
+        return new PointMap(grid, layout.cells, rows, columns);
+    }
+
+    /** For a match by {@code nearest}, if it is such a map here, as it is in most patches; otherwise null. */
+    static @Nullable PointMap of(RectilinearGrid grid, long[] cells, List<StencilLine> lines) {
+        int[] rows = new int[ROWS];
+        int[] columns = new int[COLUMNS];
+        Arrays.fill(rows, OUTSIDE);
+        Arrays.fill(columns, OUTSIDE);
+        for (StencilLine line : lines) {
+            rows[line.row()] = line.partnerRow();
+            for (long left = cells[line.row()]; left != 0; left &= left - 1) {
+                int x = Long.numberOfTrailingZeros(left);
+                int found = Math.floorMod(line.from()[x], grid.columns());
+                if (line.to()[x] == line.from()[x] || (columns[x] != OUTSIDE && columns[x] != found)) {
+                    return null;
+                }
+                columns[x] = found;
+            }
+        }
+        return new PointMap(grid, cells, rows, columns);
+    }
+
+    /** Whether a bitmap of a block's row has the partners of some cells of one segment. */
+    boolean areAmong(long cells, long present) {
+        int first = columns[Long.numberOfTrailingZeros(cells)];
+        int last = columns[COLUMNS - 1 - Long.numberOfLeadingZeros(cells)];
+        if ((-1L << first & -1L >>> ~last & ~present) == 0) {
+            return true;
+        }
+        for (; cells != 0; cells &= cells - 1) {
+            if ((present >>> columns[Long.numberOfTrailingZeros(cells)] & 1) == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,58 @@
+package org.trixel.compute.rows;
+
+/** The space half of a join, for one {@link Layout}: where the partners of its cells lie. */
+final class Reach {
+    private static final int POINT_BYTES = 2048;
+
+    /** If rows map to rows and columns to columns. */
+    final @Nullable PointMap points;
+
+    /** How many cells have no partner at any step. */
+    final int unmatched;
+
+    final long bytesHeld;
+    private final Supplier<Stencil> stencil;
+
+    private Reach(RectilinearGrid grid, long[] cells, PointMap points) {
+        this.points = points;
+        unmatched = points.unmatched;
+        bytesHeld = POINT_BYTES;
+        stencil = Suppliers.memoize(() -> RunStencil.of(grid, cells, points));
+    }
+
+    private Reach(Stencil stencil, long bytesHeld) {
+        this.bytesHeld = bytesHeld;
+        this.stencil = () -> stencil;
+        points = null;
+        unmatched = IntStream.range(0, ROWS).map(row -> Long.bitCount(stencil.unmatched(row))).sum();
+    }
+
+    /** Null if the cells have too many partners. */
+    static @Nullable Reach of(Join join, Optional<StencilFinder> finder, Layout layout, PatchFootprint cells) {
+        RectilinearGrid grid = PartnerGrid.gridOf(join);
+        return switch (join.match()) {
+            case Match.Cell _ -> new Reach(grid, cells.rows(), PointMap.of(grid, layout, 0, 0));
+            case Match.Offset(int rows, int columns) -> new Reach(grid, cells.rows(), PointMap.of(grid, layout, rows, columns));
+            case Match.Window window -> {
+                Stencil stencil = WindowStencil.of(grid, window, cells);
+                yield stencil == null ? null : new Reach(stencil, POINT_BYTES);
+            }
+            case Match.Nearest _ -> {
+                List<StencilLine> lines = finder.orElseThrow().linesOf(cells);
+                PointMap points = PointMap.of(grid, cells.rows(), lines);
+                yield points == null ? ofRuns(grid, cells, lines) : new Reach(grid, cells.rows(), points);
+            }
+            case Match.Radius _ -> ofRuns(grid, cells, finder.orElseThrow().linesOf(cells));
+            case Match.InTrixel _ -> null;
+        };
+    }
+
+    private static @Nullable Reach ofRuns(RectilinearGrid grid, PatchFootprint cells, List<StencilLine> lines) {
+        RunStencil stencil = RunStencil.of(grid, cells.rows(), lines);
+        return stencil == null ? null : new Reach(stencil, stencil.bytesHeld());
+    }
+
+    Stencil stencil() {
+        return stencil.get();
+    }
+}

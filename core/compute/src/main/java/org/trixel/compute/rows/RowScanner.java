@@ -1,0 +1,198 @@
+package org.trixel.compute.rows;
+
+/**
+ * The fast path for a rectilinear driver whose partners are rectilinear grids too. Every job is the same {@link Walk} down
+ * each patch's lines: {@link Condition}s narrow a {@link Line}'s cells, {@link Collector}s add those to totals by column,
+ * and the totals go to their groups where a band of rows ends. It leaves the same state as {@link PlainScanner}.
+ */
+public final class RowScanner implements TileScanner {
+    /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
+    public static final long LAYOUT_BYTES = 2 << 20;
+
+    @SuppressWarnings("ArrayRecordComponent") // Patches of one piece share the very same array.
+    private record Times(long[] stamps, Slots slots) {}
+
+    private final Job job;
+    private final ScanState state;
+    private final PatchPruner pruner;
+    private final BoundsFilter bounds;
+    private final PeriodFinder periods;
+    private final VisitCursor visit;
+    private final GridGroups groups;
+    private final GroupSink sink;
+    private final Supplier<PlainScanner> plain;
+    private final List<Partner> partners;
+    private final List<Optional<StencilFinder>> finders;
+    private final Walk walk = new Walk();
+    private final Uniforms uniforms = new Uniforms();
+    private final Operands operands;
+    private final Condition[] conditions;
+    private final Collector[] collectors;
+
+    /** Tiles of the same trixel have the same footprints. */
+    private final RecentValues<PatchFootprint, Layout> layouts = new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesHeld());
+
+    private final Map<Times, Schedule> schedules = new HashMap<>();
+    private @Nullable Trixel trixel;
+
+    public static boolean canScan(Job job) {
+        return job.driver().schema().geometry() instanceof RectilinearGrid
+                && job.joins().stream().allMatch(RowScanner::supports)
+                && !job.hasRunningValues()
+                && !job.formulas().readsCellCoordinates()
+                && job.spaceGroups().followFromCentres()
+                && VisitCursor.decidesLayersAndCategories(job);
+    }
+
+    private static boolean supports(Join join) {
+        return switch (join.match()) {
+            case Match.Cell _, Match.Window _, Match.Offset _ -> true;
+            case Match.Nearest _, Match.Radius _ -> join.dataset().schema().geometry() instanceof RectilinearGrid;
+            case Match.InTrixel _ -> false;
+        };
+    }
+
+    public RowScanner(Job job, ScanState state) {
+        this.job = job;
+        this.state = state;
+        pruner = new PatchPruner(state.chunk());
+        bounds = BoundsFilter.ofDriver(job);
+        periods = new PeriodFinder(state.chunk());
+        visit = new VisitCursor(job, state.chunk());
+        groups = new GridGroups(job, state);
+        sink = new GroupSink(state);
+        plain = Suppliers.memoize(() -> new PlainScanner(job, state));
+        partners = job.joins().stream().map(Partner::new).toList();
+        RectilinearGrid grid = (RectilinearGrid) job.driver().schema().geometry();
+        finders = job.joins().stream().map(join -> StencilFinder.of(grid, join)).toList();
+        operands = new Operands(walk, partners);
+        Formula.Leaves leaves = new DrivingLeaves(walk, operands, uniforms);
+        List<Expression> parts = job.where().map(Expression::conjuncts).orElse(List.of());
+        parts.stream().filter(Expression::isUniform).forEach(uniforms::addCondition);
+        // The driver is then decoded at fewer slots.
+        conditions = parts.stream()
+                .filter(part -> !part.isUniform())
+                .sorted(Comparator.comparing(RowScanner::readsDriver))
+                .map(part -> Condition.of(part, walk, leaves, partners))
+                .toArray(Condition[]::new);
+        collectors = Collector.of(state, walk, leaves).toArray(Collector[]::new);
+    }
+
+    private static boolean readsDriver(Expression condition) {
+        return condition.contains(part -> part instanceof Expression.Value value && value.join() == Expression.Value.DRIVER);
+    }
+
+    @Override
+    public void scan(TileInput tile) {
+        if (!tile.tile().trixel().equals(trixel)) {
+            // Of no more use, and every collection would copy them.
+            layouts.clear();
+            trixel = tile.tile().trixel();
+        }
+        List<Patch> patches = pruner.patchesOf(tile);
+        if (patches.isEmpty()) {
+            return;
+        }
+        partners.forEach(partner -> partner.enter(tile));
+        Map<PatchFootprint, List<GridPatch>> stacks = new LinkedHashMap<>();
+        for (Patch each : patches) {
+            GridPatch patch = (GridPatch) each;
+            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>()).add(patch);
+            var _ = scheduleOf(patch);
+        }
+        List<Patch> declined = new ArrayList<>();
+        stacks.forEach((footprint, stack) -> {
+            if (!tryToScan(footprint, stack)) {
+                declined.addAll(stack);
+            }
+        });
+        schedules.clear();
+        operands.leaveTile();
+        partners.forEach(Partner::leave);
+        walk.leave();
+        if (!declined.isEmpty()) {
+            plain.get().scan(new TileInput(tile.tile(), declined, tile.partners(), tile.summaries()));
+        }
+    }
+
+    private Schedule scheduleOf(GridPatch patch) {
+        return schedules.computeIfAbsent(new Times(patch.stepTimes(), patch.slots()), _ -> new Schedule(patch, periods, partners));
+    }
+
+    /** Declines patches whose cells have too many partners, in space or in time. */
+    private boolean tryToScan(PatchFootprint footprint, List<GridPatch> stack) {
+        for (GridPatch patch : stack) {
+            if (scheduleOf(patch).reducesTooMany()) {
+                return false;
+            }
+        }
+        YieldPoint.offer();
+        Layout layout = layouts.get(footprint, _ -> new Layout(job, footprint, groups.of(footprint.firstRow(), footprint.firstColumn(), 1), finders));
+        if (layout.cellCount == 0 || layout.reaches.size() < partners.size()) {
+            return layout.cellCount == 0;
+        }
+        for (int row = 0; job.notesOccupiedRegions() && row < ROWS; row++) {
+            sink.noteOccupied(layout.groups.runsOf(row), new long[] {layout.cells[row]});
+        }
+        for (GridPatch patch : stack) {
+            Schedule schedule = scheduleOf(patch);
+            schedule.count(layout, state.cellCounts());
+            for (int number = bounds.rulesOut(patch) ? visit.visits() : 0; number < visit.visits(); number++) {
+                for (Pass pass : visit.moveToVisit(number) ? schedule.passes(visit, uniforms) : List.<Pass>of()) {
+                    YieldPoint.offer();
+                    walk.enter(patch, layout, pass);
+                    walkDown(layout, pass);
+                }
+            }
+        }
+        return true;
+    }
+
+    private void walkDown(Layout layout, Pass pass) {
+        Line line = walk.line;
+        boolean isPending = false;
+        for (int number = 0, row = 0; row < ROWS; number++) {
+            boolean keeps = line.moveTo(number, layout.cells, pass.wanted) && select(line);
+            int live = keeps ? line.live[0] | line.live[1] | line.live[2] | line.live[3] : 0;
+            for (int first = row, end = row + line.fold; row < end; row++) {
+                boolean endsBand = layout.groups.endsAt(row);
+                if (endsBand || row == end - 1) {
+                    if ((live & line.slotsOf(first, row + 1)) != 0) {
+                        add(first, row + 1);
+                        isPending = true;
+                    }
+                    first = row + 1;
+                }
+                if (endsBand && isPending) {
+                    flush();
+                    isPending = false;
+                }
+            }
+        }
+    }
+
+    private boolean select(Line line) {
+        for (Condition condition : conditions) {
+            if (!line.narrow(condition.passing())) {
+                return false;
+            }
+        }
+        for (Collector collector : collectors) {
+            collector.load();
+        }
+        return true;
+    }
+
+    private void add(int firstRow, int endRow) {
+        walk.chooseRows(firstRow, endRow);
+        for (Collector collector : collectors) {
+            collector.add();
+        }
+    }
+
+    private void flush() {
+        for (Collector collector : collectors) {
+            collector.flush();
+        }
+    }
+}

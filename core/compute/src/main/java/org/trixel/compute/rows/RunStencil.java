@@ -1,0 +1,215 @@
+package org.trixel.compute.rows;
+
+/**
+ * Partners that lie in runs along the partner's rows, a run for each driving column: those of {@code radius}, and the
+ * single ones of other matches. A run's sum is the difference of two prefix sums, so a longer one costs no more.
+ */
+final class RunStencil implements Stencil {
+    /** In the canvas's columns. Both ends are negative for a column that has no run here. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+    private record Runs(int partnerRow, int[] from, int[] to, int longest) {}
+
+    private final long[] cells;
+    private final CanvasColumns columns;
+    private final List<List<Runs>> byRow = Stream.<List<Runs>>generate(ArrayList::new).limit(ROWS).toList();
+    private final int[][] partnerRows = new int[ROWS][];
+    private final double[][] counts = new double[ROWS][];
+    private final long[] unmatched;
+    private final int[] firstStrips = new int[STRIPS];
+    private final int[] endStrips = new int[STRIPS];
+    private int depth = 1;
+    private int maxTerms;
+    private int arrays;
+
+    private RunStencil(long[] cells, CanvasColumns columns) {
+        this.cells = cells;
+        this.columns = columns;
+        unmatched = cells.clone();
+        Arrays.fill(firstStrips, columns.strips());
+    }
+
+    static RunStencil of(RectilinearGrid grid, long[] cells, PointMap map) {
+        int[] from = new int[COLUMNS];
+        RunStencil stencil = new RunStencil(cells, CanvasColumns.around(grid, map.columns, from));
+        int[] to = Arrays.stream(from).map(place -> place < 0 ? -1 : place + 1).toArray();
+        long matched = stencil.reach(from, to);
+        for (int row = 0; row < ROWS; row++) {
+            if (map.rows[row] != PointMap.OUTSIDE) {
+                stencil.byRow.get(row).add(new Runs(map.rows[row], from, to, 1));
+                stencil.unmatched[row] &= ~matched;
+            }
+        }
+        return stencil.finish();
+    }
+
+    /** Null if it would be too large. */
+    static @Nullable RunStencil of(RectilinearGrid grid, long[] cells, List<StencilLine> lines) {
+        int least = Integer.MAX_VALUE;
+        int end = Integer.MIN_VALUE;
+        for (StencilLine line : lines) {
+            for (long left = cells[line.row()]; left != 0; left &= left - 1) {
+                int x = Long.numberOfTrailingZeros(left);
+                least = line.from()[x] < line.to()[x] ? Math.min(least, line.from()[x]) : least;
+                end = line.from()[x] < line.to()[x] ? Math.max(end, line.to()[x]) : end;
+            }
+        }
+        if (lines.size() > StencilLine.MAX_LINES || (long) end - least > Canvas.MAX_CELLS) {
+            return null;
+        }
+        RunStencil stencil = new RunStencil(
+                cells, least < end ? CanvasColumns.between(grid, least, end, true) : CanvasColumns.between(grid, 0, 1, true));
+        lines.forEach(stencil::add);
+        return stencil.finish().depth * (long) stencil.columns.width() > Canvas.MAX_CELLS ? null : stencil;
+    }
+
+    private void add(StencilLine line) {
+        int[] from = new int[COLUMNS];
+        int[] to = new int[COLUMNS];
+        int longest = 0;
+        for (int x = 0; x < COLUMNS; x++) {
+            int length = (cells[line.row()] >>> x & 1) == 0 ? 0 : line.to()[x] - line.from()[x];
+            from[x] = length == 0 ? -1 : line.from()[x] - columns.origin();
+            to[x] = from[x] + length;
+            longest = Math.max(longest, length);
+        }
+        if (longest > 0) {
+            byRow.get(line.row()).add(new Runs(line.partnerRow(), from, to, longest));
+            unmatched[line.row()] &= ~reach(from, to);
+        }
+    }
+
+    /** Widens the strips' reach to some runs, and returns the columns that have one. */
+    private long reach(int[] from, int[] to) {
+        arrays += 2;
+        long matched = 0;
+        for (int x = 0; x < COLUMNS; x++) {
+            if (from[x] >= 0) {
+                matched |= 1L << x;
+                firstStrips[x / LANES] = Math.min(firstStrips[x / LANES], from[x] / LANES);
+                endStrips[x / LANES] = Math.max(endStrips[x / LANES], (to[x] - 1) / LANES + 1);
+            }
+        }
+        return matched;
+    }
+
+    private RunStencil finish() {
+        for (int row = 0; row < ROWS; row++) {
+            List<Runs> lines = byRow.get(row);
+            partnerRows[row] = new int[lines.size()];
+            int terms = columns.width();
+            for (int i = 0; i < lines.size(); i++) {
+                partnerRows[row][i] = lines.get(i).partnerRow;
+                terms += lines.get(i).longest;
+            }
+            maxTerms = Math.max(maxTerms, terms);
+            depth = lines.isEmpty() ? depth : Math.max(depth, Ints.max(partnerRows[row]) - Ints.min(partnerRows[row]) + 1);
+        }
+        return this;
+    }
+
+    long bytesHeld() {
+        return 300L * arrays + (100L + Double.BYTES * COLUMNS) * ROWS;
+    }
+
+    @Override
+    public CanvasColumns columns() {
+        return columns;
+    }
+
+    @Override
+    public int depth() {
+        return depth;
+    }
+
+    @Override
+    public int maxTerms() {
+        return maxTerms;
+    }
+
+    @Override
+    public boolean needsPrefixes() {
+        return true;
+    }
+
+    @Override
+    public int[] partnerRows(int row) {
+        return partnerRows[row];
+    }
+
+    @Override
+    public int firstStrip(int strip) {
+        return firstStrips[strip];
+    }
+
+    @Override
+    public int endStrip(int strip) {
+        return endStrips[strip];
+    }
+
+    @Override
+    public double[] counts(int row) {
+        if (counts[row] == null) {
+            counts[row] = new double[COLUMNS];
+            for (Runs runs : byRow.get(row)) {
+                for (int x = 0; x < COLUMNS; x++) {
+                    counts[row][x] += runs.to[x] - runs.from[x];
+                }
+            }
+        }
+        return counts[row];
+    }
+
+    @Override
+    public long unmatched(int row) {
+        return unmatched[row];
+    }
+
+    @Override
+    public boolean isCovered(Canvas canvas, int row) {
+        for (Runs runs : byRow.get(row)) {
+            Canvas.Row other = canvas.row(runs.partnerRow);
+            for (int strip = 0; strip < STRIPS; strip++) {
+                long left = cells[row] & 0xffffL << strip * LANES;
+                left = Canvas.covers(other, firstStrips[strip] * LANES, endStrips[strip] * LANES) ? 0 : left;
+                for (; left != 0; left &= left - 1) {
+                    int x = Long.numberOfTrailingZeros(left);
+                    if (runs.from[x] >= 0 && !Canvas.covers(other, runs.from[x], runs.to[x])) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void sweep(Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to) {
+        StencilLoops loops = StencilLoops.best();
+        for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
+            int wanted = levels[strip];
+            if (wanted == 0) {
+                continue;
+            }
+            loops.fill(fold.identity, wanted, out, to + x, STRIDE);
+            for (Runs runs : byRow.get(row)) {
+                int start = canvas.row(runs.partnerRow).start;
+                if (fold == Fold.ADD) {
+                    loops.pick(fold, plane, start, canvas.stride, runs.to, runs.to, 0, x, wanted, out, to + x, STRIDE);
+                    loops.pick(Fold.SUBTRACT, plane, start, canvas.stride, runs.from, runs.to, 0, x, wanted, out, to + x, STRIDE);
+                }
+                for (int offset = 0; fold != Fold.ADD && offset < runs.longest; offset++) {
+                    loops.pick(fold, plane, start, canvas.stride, runs.from, runs.to, offset, x, wanted, out, to + x, STRIDE);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void forEachPartner(int row, int x, PartnerAction action) {
+        for (Runs runs : byRow.get(row)) {
+            for (int column = runs.from[x]; column < runs.to[x]; column++) {
+                action.accept(runs.partnerRow, column);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package org.trixel.compute.rows;
+
+/**
+ * Reads one layer of a patch in step with a {@link Line}. It does nothing until it is asked, so a layer that the filter
+ * makes unnecessary is never read, and a line is decoded only at the slots that it still keeps by then.
+ */
+final class StoredLayer implements Operand {
+    private static final int[] NO_GAPS = new int[STRIPS];
+
+    private final Line line;
+    private final RowBuffer buffer = new RowBuffer();
+    private final DecodedLine decoded = new DecodedLine();
+    private final int[] kept = new int[COLUMNS];
+    private final int[] scratch = new int[STRIPS];
+    private @Nullable GridPatch patch;
+    private @Nullable RowSource source;
+    private int layer;
+    private int wanted;
+    private boolean isStarted;
+    private long movedStamp;
+    private long decodedStamp;
+
+    StoredLayer(Line line) {
+        this.line = line;
+    }
+
+    /** Before the first line. The layer's slots must be the line's. */
+    @SuppressWarnings("ReferenceEquality") // The very same patch need not be opened again.
+    void enter(GridPatch nextPatch, int nextLayer, int wantedSlots) {
+        source = nextPatch == patch && nextLayer == layer ? source : null;
+        patch = nextPatch;
+        layer = nextLayer;
+        wanted = wantedSlots;
+        isStarted = false;
+    }
+
+    /** Lets go of the patch, since a scan may wait long for its next tile. */
+    void leave() {
+        patch = null;
+        source = null;
+    }
+
+    RowSource source() {
+        if (source == null) {
+            source = requireNonNull(patch).rows(layer, buffer);
+            decoded.codings = source.codings();
+        }
+        return source;
+    }
+
+    @Override
+    public int[] valid() {
+        if (movedStamp != line.stamp) {
+            if (!isStarted) {
+                source().start(decoded.sheet, 0, wanted);
+                isStarted = true;
+            }
+            source().moveTo(line.number, decoded.valid);
+            movedStamp = line.stamp;
+        }
+        return decoded.valid;
+    }
+
+    DecodedLine decode() {
+        if (decodedStamp != line.stamp) {
+            var _ = valid();
+            System.arraycopy(line.live, 0, decoded.live, 0, STRIPS);
+            source().decode(decoded.live);
+            decodedStamp = line.stamp;
+        }
+        return decoded;
+    }
+
+    @Override
+    public int[] live() {
+        return decode().live;
+    }
+
+    @Override
+    public int[] gaps() {
+        return NO_GAPS;
+    }
+
+    @Override
+    public void write(int[] entries, double[] register) {
+        WordLoops.best().intersect(line.keep, decode().valid, kept, scratch);
+        for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
+            if (entries[strip] != 0) {
+                decoded.widen(kept, strip * LANES, entries[strip], entries[strip], register, to, LANES);
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package org.trixel.compute.rows.loops;
+
+final class VectorStencilLoops extends StencilLoops {
+    @Override
+    public void fill(double value, int levels, double[] out, int to, int stride) {
+        DoubleVector values = DoubleVector.broadcast(DOUBLES, value);
+        for (; levels != 0; levels &= levels - 1) {
+            for (int lane = 0, at = to + stride * Integer.numberOfTrailingZeros(levels); lane < LANES; lane += HALF) {
+                values.intoArray(out, at + lane);
+            }
+        }
+    }
+
+    @Override
+    public void blend(double[] in, int lanes, int levels, double[] out, int to, int stride) {
+        for (int lane = 0; lane < LANES; lane += HALF) {
+            VectorMask<Double> taken = VectorMask.fromLong(DOUBLES, lanes >>> lane);
+            for (int left = levels; left != 0; left &= left - 1) {
+                int level = Integer.numberOfTrailingZeros(left);
+                DoubleVector.fromArray(DOUBLES, out, to + stride * level + lane)
+                        .blend(DoubleVector.fromArray(DOUBLES, in, level * LANES + lane), taken)
+                        .intoArray(out, to + stride * level + lane);
+            }
+        }
+    }
+
+    @Override
+    public void split(Part part, double magic, double[] in, int from, int stride, int levels, double[] out) {
+        for (; levels != 0; levels &= levels - 1) {
+            for (int lane = 0, first = from + stride * Integer.numberOfTrailingZeros(levels); lane < LANES; lane += HALF) {
+                DoubleVector values = DoubleVector.fromArray(DOUBLES, in, first + lane);
+                VectorMask<Double> areMissing = values.compare(NE, values);
+                values = values.blend(0, areMissing);
+                if (part == Part.HIGH) {
+                    values.add(magic).sub(magic).intoArray(out, first + lane);
+                } else if (part == Part.LOW) {
+                    values.sub(values.add(magic).sub(magic)).intoArray(out, first + lane);
+                } else {
+                    DoubleVector.zero(DOUBLES).blend(1, areMissing).intoArray(out, first + lane);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void fold(
+            Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+        if (fold == Fold.ADD) {
+            add(in, from, stride, offsets, count, levels, out, to, outStride);
+        } else {
+            bound(fold, in, from, stride, offsets, count, levels, out, to, outStride);
+        }
+    }
+
+    private static void add(double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+        for (; levels != 0; levels &= levels - 1) {
+            int level = Integer.numberOfTrailingZeros(levels);
+            for (int lane = 0; lane < LANES; lane += WIDE) {
+                DoubleVector some = DoubleVector.zero(DOUBLES);
+                DoubleVector more = some;
+                // Not a counted loop, which the JIT would unroll at a cost that so few turns never repay.
+                for (int left = count, first = from + stride * level + lane; left != 0; left = left - 1 & 0xffffff) {
+                    some = some.add(DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1]));
+                    more = more.add(DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1] + HALF));
+                }
+                some.intoArray(out, to + outStride * level + lane);
+                more.intoArray(out, to + outStride * level + lane + HALF);
+            }
+        }
+    }
+
+    private static void bound(
+            Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+        double sign = fold == Fold.LEAST ? -1 : 1;
+        for (; levels != 0; levels &= levels - 1) {
+            int level = Integer.numberOfTrailingZeros(levels);
+            for (int lane = 0; lane < LANES; lane += WIDE) {
+                DoubleVector some = DoubleVector.broadcast(DOUBLES, Double.NEGATIVE_INFINITY);
+                DoubleVector more = some;
+                for (int left = count, first = from + stride * level + lane; left != 0; left = left - 1 & 0xffffff) {
+                    DoubleVector values = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1]).mul(sign);
+                    DoubleVector others = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1] + HALF).mul(sign);
+                    some = some.blend(values, some.lt(values));
+                    more = more.blend(others, more.lt(others));
+                }
+                some.mul(sign).intoArray(out, to + outStride * level + lane);
+                more.mul(sign).intoArray(out, to + outStride * level + lane + HALF);
+            }
+        }
+    }
+
+    /** One permutation serves a vector whose places lie within one vector, as they do unless the partner is finer. */
+    @Override
+    public void pick(
+            Fold fold, double[] in, int from, int stride, int[] places, int[] ends, int offset, int x, int levels, double[] out, int to, int outStride) {
+        for (int lane = 0; lane < LANES; lane += HALF) {
+            IntVector starts = IntVector.fromArray(HALF_INTS, places, x + lane);
+            IntVector limits = IntVector.fromArray(HALF_INTS, ends, x + lane).add(offset == 0 ? 1 : -offset);
+            VectorMask<Integer> areIdle = starts.lt(0).or(starts.compare(GE, limits));
+            int least = starts.blend(Integer.MAX_VALUE, areIdle).reduceLanes(MIN);
+            int greatest = starts.blend(-1, areIdle).reduceLanes(MAX);
+            if (greatest < 0) {
+                continue;
+            }
+            if (greatest - least < HALF) {
+                permute(fold, in, from + least + offset, stride, places, ends, offset, least, x + lane, levels, out, to + lane, outStride);
+                continue;
+            }
+            for (int i = lane; i < lane + HALF; i++) {
+                pickOne(fold, in, from, stride, places[x + i], ends[x + i], offset, levels, out, to + i, outStride);
+            }
+        }
+    }
+
+    private static void permute(
+            Fold fold, double[] in, int from, int stride, int[] places, int[] ends, int offset, int least, int x, int levels, double[] out, int to, int outStride) {
+        LongVector starts = (LongVector) IntVector.fromArray(HALF_INTS, places, x).convertShape(I2L, LONGS, 0);
+        LongVector limits = (LongVector) IntVector.fromArray(HALF_INTS, ends, x).convertShape(I2L, LONGS, 0);
+        VectorMask<Double> areTaken = starts.compare(GE, 0).and(starts.lt(limits.add(offset == 0 ? 1 : -offset))).cast(DOUBLES);
+        // Each double moves as two ints.
+        LongVector lowHalves = starts.sub(least).and(HALF - 1).lanewise(LSHL, 1);
+        IntVector halves = lowHalves.or(lowHalves.add(1).lanewise(LSHL, Integer.SIZE)).reinterpretAsInts();
+        boolean replaces = fold == Fold.REPLACE;
+        boolean adds = fold == Fold.ADD || fold == Fold.SUBTRACT;
+        double sign = fold == Fold.SUBTRACT || fold == Fold.LEAST ? -1 : 1;
+        for (; levels != 0; levels &= levels - 1) {
+            int level = Integer.numberOfTrailingZeros(levels);
+            DoubleVector values = halves.selectFrom(DoubleVector.fromArray(DOUBLES, in, from + stride * level).reinterpretAsInts())
+                    .reinterpretAsDoubles();
+            int at = to + outStride * level;
+            DoubleVector results = DoubleVector.fromArray(DOUBLES, out, at);
+            if (replaces) {
+                results.blend(values, areTaken).intoArray(out, at);
+            } else if (adds) {
+                results.blend(results.add(values.mul(sign)), areTaken).intoArray(out, at);
+            } else {
+                results.blend(values, results.mul(sign).lt(values.mul(sign)).and(areTaken)).intoArray(out, at);
+            }
+        }
+    }
+
+    @Override
+    public void finish(
+            Reduce reduce, double[] highs, double[] lows, double[] missing, double[] counts, double times, int x, int levels, int stride, double[] out, int to) {
+        for (int lane = x; lane < x + LANES; lane += HALF) {
+            DoubleVector all = DoubleVector.fromArray(DOUBLES, counts, lane).mul(times);
+            for (int left = levels; left != 0; left &= left - 1) {
+                int at = lane + stride * Integer.numberOfTrailingZeros(left);
+                DoubleVector sums = DoubleVector.fromArray(DOUBLES, highs, at).add(DoubleVector.fromArray(DOUBLES, lows, at)).add(0.0);
+                DoubleVector present = all.sub(DoubleVector.fromArray(DOUBLES, missing, at));
+                if (reduce == Reduce.MEAN) {
+                    sums.div(present).intoArray(out, to + at);
+                } else if (reduce == Reduce.SUM) {
+                    sums.blend(Double.NaN, present.eq(0)).intoArray(out, to + at);
+                } else if (reduce == Reduce.COUNT) {
+                    present.intoArray(out, to + at);
+                } else {
+                    sums.add(sums.mul(0)).intoArray(out, to + at);
+                }
+            }
+        }
+    }
+}
