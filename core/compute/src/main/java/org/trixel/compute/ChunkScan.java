@@ -64,6 +64,9 @@ public final class ChunkScan {
         if (SeriesScanner.canScan(job)) {
             return new SeriesScanner(job, state);
         }
+        if (RowScanner.canScan(job) && !Boolean.getBoolean("old")) {
+            return new RowScanner(job, state);
+        }
         if (GridScanner.canScan(job)) {
             return new GridScanner(job, state);
         }

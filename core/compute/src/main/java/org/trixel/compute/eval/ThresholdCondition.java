@@ -41,7 +41,7 @@ public record ThresholdCondition(double limit, boolean holdsBelow) {
         return greatest < limit || least >= limit;
     }
 
-    boolean holds(double value) {
+    public boolean holds(double value) {
         return (value < limit) == holdsBelow;
     }
 

@@ -128,4 +128,11 @@ public final class GroupSink {
             }
         }
     }
+
+    /** Adds a finite value once for each that the counts tell of, in place of the other calls. */
+    public void addRepeated(ValueState target, double value) {
+        for (int run = 0; run < size; run++) {
+            target.addRepeated(groupIndexes[run], value, runCounts[run]);
+        }
+    }
 }

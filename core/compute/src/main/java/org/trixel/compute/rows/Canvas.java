@@ -33,7 +33,6 @@ final class Canvas {
     private Partner.@Nullable Block[] blocks = {};
 
     private int blockRow;
-    private List<Coding> codings = List.of();
     private CanvasColumns columns = new CanvasColumns(List.of(), 0, 0);
     private int[] numbers = {};
     private int layer;
@@ -61,7 +60,6 @@ final class Canvas {
         levels = steps.levels;
         layer = nextLayer;
         span = ValueSpan.EMPTY;
-        codings = List.of();
         blockRow = -1;
         blocks = blocks.length < columns.pieces().size() ? new Partner.Block[columns.pieces().size()] : blocks;
         // An odd number of cache lines spreads the levels over the cache, and leaves room for a prefix sum's last.
@@ -153,7 +151,6 @@ final class Canvas {
         return block;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A source gives the very same list for every line.
     private void load(Row row, CanvasColumns.Piece piece, Partner.Share share, int lanes) {
         int x = piece.column() % COLUMNS;
         int cells = (int) (share.held().patch.rowMask(row.number % ROWS) >>> x) & lanes;
@@ -161,10 +158,7 @@ final class Canvas {
             return;
         }
         DecodedLine line = lines.lineOf(partner, share.held(), layer, row.number % ROWS);
-        if (line.codings != codings) {
-            codings = line.codings;
-            span = span.with(line.span);
-        }
+        span = span.with(line.span);
         Slots slots = share.held().slots;
         int first = (row.number & slots.fold() - 1) * slots.steps();
         int gaps = line.gaps[x / LANES] & share.steps() << first;

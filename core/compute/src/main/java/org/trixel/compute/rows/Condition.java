@@ -18,7 +18,7 @@ interface Condition {
                 return own;
             }
             Condition carried = new PartnerCondition(condition, value, walk, partners.get(value.join()));
-            return () -> operand.get() instanceof JoinedValues && walk.layout.stencils.get(value.join()) instanceof PointStencil
+            return () -> operand.get() instanceof JoinedValues && walk.layout.reaches.get(value.join()).points != null
                     ? carried.passing()
                     : own.passing();
         }
@@ -30,7 +30,7 @@ interface Condition {
     }
 
     static Condition byFormula(Expression condition, Line line, Formula.Leaves leaves) {
-        Formula formula = new Formula(List.of(condition), line, leaves);
+        Formula formula = new Formula(List.of(condition), true, line, leaves);
         int[] words = new int[COLUMNS];
         return () -> {
             formula.run();

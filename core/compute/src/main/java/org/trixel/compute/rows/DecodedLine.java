@@ -15,6 +15,12 @@ final class DecodedLine {
     /** For each strip, the slots that have codes. Valid cells are +0 at the others that were asked for. */
     final int[] live = new int[STRIPS];
 
+    /** Only in a copy: for each strip, the slots at which a cell of the patch is missing. */
+    final int[] gaps = new int[STRIPS];
+
+    /** Likewise, of all the patch's values. */
+    ValueSpan span = ValueSpan.EMPTY;
+
     List<Coding> codings = List.of();
 
     /** As {@link RegisterLoops#widen}, for any slots that were asked for. The words may have only valid cells. */

@@ -1,5 +1,6 @@
 package org.trixel.compute.rows;
 
+import java.util.LinkedHashSet;
 /**
  * Evaluates some expressions for the current line, in registers. Entries at which every stored value is +0 are left out
  * where that is safe: the valid cells there are the line's <i>rest</i>, and an expression has one value for all of the
@@ -48,7 +49,8 @@ final class Formula {
     private final double[] restLatitudes = new double[ROWS];
     private boolean hasRest;
 
-    Formula(List<Expression> expressions, Line line, Leaves leaves) {
+    /** @param mayHaveRest whether the caller can take one */
+    Formula(List<Expression> expressions, boolean mayHaveRest, Line line, Leaves leaves) {
         this.line = line;
         this.leaves = leaves;
         this.expressions = expressions;
@@ -65,9 +67,9 @@ final class Formula {
         List<Expression.Value> values = inputs.values();
         operands = values.stream().map(leaves::operandOf).toList();
         readsLatitude = inputs.inputs().contains(new Expression.Latitude());
-        skipsZeros = inputs.inputs().size() == values.size() + (readsLatitude ? 1 : 0)
+        skipsZeros = mayHaveRest && inputs.inputs().size() == values.size() + (readsLatitude ? 1 : 0)
                 && expressions.stream().allMatch(each -> values.stream().allMatch(each::isMissingWith));
-        Set<List<Expression>> found = new java.util.LinkedHashSet<>();
+        Set<List<Expression>> found = new LinkedHashSet<>();
         expressions.forEach(each -> findTerms(each, !each.contains(Formula::tellsZerosApart), found));
         for (List<Expression> term : found) {
             terms.add(new Factors(

@@ -60,7 +60,7 @@ final class Operands {
                     ? walk.patch
                     : partners.get(join).twinOf(walk, join);
             if (patch != null) {
-                stored.enter(patch, layer, walk.pass.wanted);
+                stored.enter(patch, layer, walk.pass.steps);
                 return stored;
             }
             joined = joined == null ? new JoinedValues(walk, join, partners.get(join), lines.get()) : joined;

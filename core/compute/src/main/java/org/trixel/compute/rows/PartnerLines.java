@@ -17,6 +17,7 @@ final class PartnerLines {
         final Line line = new Line();
         final StoredLayer stored = new StoredLayer(line);
         final @Nullable DecodedLine[] lines = new DecodedLine[ROWS];
+        ValueSpan span = ValueSpan.EMPTY;
         int steps;
         int next;
     }
@@ -46,12 +47,14 @@ final class PartnerLines {
     private DecodedLine decode(Key key, Reader reader, int number) {
         if (number < reader.next) {
             reader.stored.enter(key.held.patch, key.layer, reader.steps);
+            reader.span = ValueSpan.of(reader.stored.source().codings());
         }
         reader.next = number + 1;
         makeRoom(spareLines, DecodedLine.BYTES);
         DecodedLine copy = spareLines.isEmpty() ? charged(new DecodedLine(), DecodedLine.BYTES) : spareLines.pop();
         var _ = reader.line.moveTo(number, key.held.patch.rowMasks(), key.held.slots.ofSteps(reader.steps));
         copy.copyFrom(reader.stored.decode());
+        copy.span = reader.span;
         Arrays.fill(copy.gaps, 0);
         for (int x = reader.stored.source().mayHaveMissing() ? 0 : COLUMNS; x < COLUMNS; x++) {
             copy.gaps[x / LANES] |= reader.line.keep[x] & ~copy.valid[x];

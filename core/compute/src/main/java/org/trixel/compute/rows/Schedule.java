@@ -53,7 +53,7 @@ final class Schedule {
             long unmatched = 0;
             for (int left = inChunk; left != 0; left &= left - 1) {
                 boolean hasStep = partnerSteps[join][Integer.numberOfTrailingZeros(left)].length > 0;
-                unmatched += hasStep ? layout.stencils.get(join).unmatched() : layout.cellCount;
+                unmatched += hasStep ? layout.reaches.get(join).unmatched : layout.cellCount;
             }
             counts.addUnmatched(join, unmatched);
         }

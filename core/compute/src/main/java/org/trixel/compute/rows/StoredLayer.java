@@ -15,7 +15,7 @@ final class StoredLayer implements Operand {
     private @Nullable GridPatch patch;
     private @Nullable RowSource source;
     private int layer;
-    private int wanted;
+    private int steps;
     private boolean isStarted;
     private long movedStamp;
     private long decodedStamp;
@@ -24,13 +24,13 @@ final class StoredLayer implements Operand {
         this.line = line;
     }
 
-    /** Before the first line. The layer's slots must be the line's. */
+    /** Before the first line. The patch's slots must be the line's, and the steps are bits of stored ones. */
     @SuppressWarnings("ReferenceEquality") // The very same patch need not be opened again.
-    void enter(GridPatch nextPatch, int nextLayer, int wantedSlots) {
-        source = nextPatch == patch && nextLayer == layer ? source : null;
+    void enter(GridPatch nextPatch, int nextLayer, int nextSteps) {
+        source = nextPatch == patch && nextLayer == layer && nextSteps == steps ? source : null;
         patch = nextPatch;
         layer = nextLayer;
-        wanted = wantedSlots;
+        steps = nextSteps;
         isStarted = false;
     }
 
@@ -42,7 +42,7 @@ final class StoredLayer implements Operand {
 
     RowSource source() {
         if (source == null) {
-            source = requireNonNull(patch).rows(layer, buffer);
+            source = requireNonNull(patch).rows(layer, Integer.compress(steps, patch.slots().visible()), buffer);
             decoded.codings = source.codings();
         }
         return source;
@@ -52,7 +52,7 @@ final class StoredLayer implements Operand {
     public int[] valid() {
         if (movedStamp != line.stamp) {
             if (!isStarted) {
-                source().start(decoded.sheet, 0, wanted);
+                source().start(decoded.sheet, 0);
                 isStarted = true;
             }
             source().moveTo(line.number, decoded.valid);

@@ -33,6 +33,7 @@ final class ValueLists {
         }
         GroupRuns runs = walk.runs();
         Pass pass = walk.pass;
+        // The same loops must list both of a pair.
         RegisterLoops loops = RegisterLoops.best();
         int[] keep = walk.line.keep;
         int any = entries[0] | entries[1] | entries[2] | entries[3];

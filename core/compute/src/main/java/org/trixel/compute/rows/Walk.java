@@ -28,6 +28,12 @@ final class Walk {
         System.arraycopy(pass.slotsOfClass, 0, sets, 0, pass.classes);
     }
 
+    /** Lets go of the patch, since a scan may wait long for its next tile. */
+    @SuppressWarnings("NullAway") // It is not used before it is entered again.
+    void leave() {
+        patch = null;
+    }
+
     void chooseRows(int first, int end) {
         firstRow = first;
         endRow = end;

@@ -53,6 +53,28 @@ public class RegisterLoops {
         }
     }
 
+    /**
+     * Appends a register's values at some slots, of the cells in a range of columns whose bits are set, in an order that
+     * depends on those alone. Returns the list's new length, and may overwrite a strip more.
+     */
+    public int list(double[] register, int[] entries, int[] words, int slots, int from, int to, double[] out, int length) {
+        for (int x = from; x < to; x++) {
+            int first = startOf(entries, x);
+            for (int left = words[x] & slots & entries[x / LANES]; left != 0; left &= left - 1) {
+                out[length++] = register[first + LANES * rank(left, entries[x / LANES])];
+            }
+        }
+        return length;
+    }
+
+    /** Where a column's first value is in a register. */
+    static int startOf(int[] entries, int x) {
+        return x % LANES
+                + LANES * ((x >= LANES ? Integer.bitCount(entries[0]) : 0)
+                        + (x >= 2 * LANES ? Integer.bitCount(entries[1]) : 0)
+                        + (x >= 3 * LANES ? Integer.bitCount(entries[2]) : 0));
+    }
+
     /** Of the lowest of some slots. */
     static int rank(int slots, int among) {
         return Integer.bitCount(among & (slots & -slots) - 1);
@@ -63,15 +85,17 @@ public class RegisterLoops {
         int[] codes = new Sheet(COLUMNS).codes();
         int[] offsets = new int[Slots.MAX];
         double[] out = new double[codes.length];
+        int[] entries = {0x1234, 0, 1, 7};
         Arrays.fill(words, 0x55);
         Coding[] codings = Arrays.stream(Coding.Kind.values())
-                .map(kind -> new Coding(-1, kind, 1, 0, Packing.NONE, 0, 0, 0))
+                .map(kind -> new Coding(-1, kind, 1, 0, Packing.NONE, 0, 0, 0, 0))
                 .toArray(Coding[]::new);
         return () -> {
             for (Coding coding : codings) {
                 loops.widen(coding, codes, codes, words, 0, 0x1234, -1, out, 0, LANES);
             }
             loops.copy(out, 0, offsets, words, 0, 0x1234, -1, out, 0, LANES);
+            var _ = loops.list(out, entries, words, 0xff, 3, 61, out, 0) + loops.list(out, entries, words, 1, 9, 10, out, 0);
         };
     }
 }

@@ -123,4 +123,20 @@ final class VectorRegisterLoops extends RegisterLoops {
             }
         }
     }
+
+    @Override
+    public int list(double[] register, int[] entries, int[] words, int slots, int from, int to, double[] out, int length) {
+        for (int x = from & -HALF; x < to; x += HALF) {
+            int among = entries[x / LANES];
+            VectorMask<Long> inRange = VectorMask.fromLong(LONGS, -1L << Math.max(0, from - x) & (1L << Math.min(HALF, to - x)) - 1);
+            LongVector kept = LongVector.zero(LONGS)
+                    .blend(IntVector.fromArray(HALF_INTS, words, x).convertShape(I2L, LONGS, 0), inRange);
+            for (int left = slots & among, first = startOf(entries, x); left != 0; left &= left - 1) {
+                VectorMask<Double> taken = kept.and(left & -left).compare(NE, 0).cast(DOUBLES);
+                DoubleVector.fromArray(DOUBLES, register, first + LANES * rank(left, among)).compress(taken).intoArray(out, length);
+                length += taken.trueCount();
+            }
+        }
+        return length;
+    }
 }
