@@ -1,5 +1,7 @@
 package org.trixel.compute;
 
+import org.trixel.compute.rows.RowScanner;
+
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.BiFunction;

@@ -2,6 +2,7 @@ package org.trixel.piece;
 
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.rows.RowSource;
+import org.trixel.piece.rows.Slots;
 
 /**
  * A {@link Patch} of a {@link RectilinearGrid}: the cells that a tile has in one rectangle of {@link #ROWS} by
@@ -24,6 +25,11 @@ public non-sealed interface GridPatch extends Patch {
 
     /** The time of each step. Patches of one piece share this array if they can, and the caller must not change it. */
     long[] stepTimes();
+
+    /** Those of {@link #rows}, for every layer. Known without reading any. */
+    default Slots slots() {
+        return Slots.of(stepCount());
+    }
 
     /**
      * Reads a layer for a scan by rows, and verifies its checksum. The source is valid until the buffer's next use.

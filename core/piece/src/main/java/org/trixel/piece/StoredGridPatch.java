@@ -79,11 +79,16 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
     @Override
     public RowSource rows(int layer, int wanted, RowBuffer buffer) {
         readLayer(layer, buffer.block());
+        return buffer.open(slots(), wanted, shape.cells());
+    }
+
+    @Override
+    public Slots slots() {
         int visible = 0;
         for (int frame : steps.frames()) {
             visible |= 1 << frame;
         }
-        return buffer.open(new Slots(steps.frameCount(), visible), wanted, shape.cells());
+        return new Slots(steps.frameCount(), visible);
     }
 
     private int place(int cell) {

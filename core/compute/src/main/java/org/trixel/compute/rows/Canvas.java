@@ -1,5 +1,18 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.trixel.compute.stage.Block;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.rows.Sheet.LANES;
+import java.util.List;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.jspecify.annotations.Nullable;
+import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.piece.rows.Slots;
+import org.trixel.compute.rows.loops.StencilLoops;
+
 /**
  * A ring of the partner's rows that one driving row looks into, as doubles. A row has all {@link StepMap levels}, {@link
  * #stride} apart, and a level has all {@link CanvasColumns}. Only entries that are not zero are written, and wiped again.

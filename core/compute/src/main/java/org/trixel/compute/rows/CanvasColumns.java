@@ -1,5 +1,10 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import static org.trixel.piece.rows.Sheet.LANES;
+import java.util.List;
+import org.trixel.model.dataset.RectilinearGrid;
+
 /**
  * Which of a partner's columns a {@link Canvas} holds, and where.
  *

@@ -1,5 +1,27 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.piece.rows.Coding;
+import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
+import org.trixel.compute.rows.loops.FloatScale;
+import org.trixel.compute.groups.GroupRuns;
+import org.trixel.compute.groups.GroupSink;
+import org.trixel.compute.rows.loops.Limbs;
+import java.util.List;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.compute.state.Moments;
+import org.jspecify.annotations.Nullable;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.compute.scan.ScanState;
+import java.util.Set;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import org.trixel.compute.rows.loops.TotalLoops;
+import org.trixel.compute.rows.loops.WordLoops;
+
 /**
  * The count and sum of one stored layer, straight from its codes. Their bounds give a quantum, so that exact sums are
  * additions of integers. A walk whose codings prove nothing goes to a {@link FormulaCollector}.

@@ -1,5 +1,16 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import org.trixel.job.expression.Expression;
+import org.trixel.compute.eval.ExpressionInputs;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.compute.state.Moments;
+import org.trixel.compute.scan.ScanState;
+import java.util.Set;
+import java.util.function.Supplier;
+
 /** The row engine's aggregation operator: adds the cells that a {@link Walk} keeps to the states of some aggregates. */
 interface Collector {
     /** Once the line's conditions have been tested, if it keeps a cell. */

@@ -1,5 +1,14 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.piece.rows.Coding;
+import static org.trixel.piece.rows.Sheet.LANES;
+import java.util.List;
+import org.trixel.compute.rows.loops.RegisterLoops;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.piece.rows.Sheet;
+import org.trixel.piece.rows.Slots;
+
 /** The codes of one line of a stored layer, and which of its cells have values. */
 final class DecodedLine {
     static final int BYTES = Integer.BYTES * (COLUMNS * Slots.MAX + COLUMNS);

@@ -1,5 +1,18 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.compute.scan.CellCentres;
+import org.trixel.job.expression.Expression;
+import static org.trixel.piece.rows.Sheet.LANES;
+import org.trixel.compute.scan.PositionalValues;
+import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.compute.rows.loops.RegisterLoops;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.piece.rows.Slots;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
+
 /** The leaves of formulas over the cells of a {@link Walk}. */
 final class DrivingLeaves implements Formula.Leaves {
     private final Walk walk;

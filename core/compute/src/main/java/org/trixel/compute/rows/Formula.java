@@ -1,5 +1,20 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.trixel.job.expression.BinaryOperator;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.job.expression.Expression;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.eval.ExpressionProgram;
+import static org.trixel.piece.rows.Sheet.LANES;
+import java.util.List;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.trixel.compute.rows.loops.WordLoops;
+
 import java.util.LinkedHashSet;
 /**
  * Evaluates some expressions for the current line, in registers. Entries at which every stored value is +0 are left out

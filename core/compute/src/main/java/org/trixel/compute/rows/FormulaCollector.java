@@ -1,5 +1,12 @@
 package org.trixel.compute.rows;
 
+import org.trixel.compute.scan.GroupRouter;
+import org.trixel.compute.groups.GroupSink;
+import java.util.List;
+import org.trixel.compute.state.Moments;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.scan.ScanState;
+
 /** The general {@link Collector}, for any expression and any state. It evaluates a {@link Formula}, and hands on its registers. */
 final class FormulaCollector implements Collector {
     private final Walk walk;

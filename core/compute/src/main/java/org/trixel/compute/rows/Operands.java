@@ -1,5 +1,18 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.job.expression.Expression;
+import org.trixel.piece.GridPatch;
+import java.util.HashMap;
+import org.trixel.job.expression.LayerSelection;
+import java.util.List;
+import java.util.Map;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+
 /** Finds the {@link Operand} behind each of a job's stored values. All formulas of a scan share them. */
 final class Operands {
     /** The sheet of a layer, and its other small arrays. Its block is charged with the tile. */

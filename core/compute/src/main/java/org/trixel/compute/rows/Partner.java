@@ -1,5 +1,29 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.trixel.piece.GridPatch;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import org.trixel.job.join.Join;
+import java.util.List;
+import java.util.Map;
+import org.trixel.job.join.Match;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.cell.PartnerSteps;
+import org.trixel.piece.Patch;
+import org.trixel.compute.match.search.QueryPoints;
+import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.compute.task.RecentValues;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.piece.rows.Slots;
+import org.trixel.model.tile.Tile;
+import org.trixel.compute.task.TileInput;
+import org.trixel.model.error.TrixelException;
+import static java.util.Objects.requireNonNull;
+
 /**
  * Indexes one tile's patches of a rectilinear partner, by <i>block</i> and step. A block is the rectangle that a {@link
  * GridPatch} lies in. Several patches, owned and halo, may share a block at one step.

@@ -1,5 +1,20 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import org.trixel.compute.eval.BoundsFilter;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.job.expression.Expression;
+import org.trixel.piece.GridPatch;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.jspecify.annotations.Nullable;
+import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.compute.task.RecentValues;
+import org.trixel.piece.rows.Slots;
+import java.util.function.Supplier;
+import org.trixel.compute.rows.loops.WordLoops;
+import static java.util.Objects.requireNonNull;
+
 /**
  * A condition on one value of a join that has a {@link PointMap}. It is tested once for each of the partner's cells, on
  * the partner's own lines. Each driving cell then takes one word, for all its steps.

@@ -1,5 +1,19 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.compute.exact.ExactSums;
+import org.trixel.compute.rows.loops.Fold;
+import static org.trixel.piece.rows.Sheet.LANES;
+import org.trixel.compute.rows.loops.Limbs;
+import org.trixel.job.join.Match;
+import org.jspecify.annotations.Nullable;
+import org.trixel.job.join.Reduce;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.piece.rows.Slots;
+import org.trixel.compute.rows.loops.StencilLoops;
+import org.trixel.model.work.YieldPoint;
+
 /**
  * Gives a join's values for one driving row: it sweeps a {@link Stencil} over the {@link Canvas} at each level, and then
  * folds each step's levels. Sums are exact: the canvas's bounds prove that plain additions of one or two limbs cannot

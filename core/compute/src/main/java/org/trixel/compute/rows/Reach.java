@@ -1,5 +1,20 @@
 package org.trixel.compute.rows;
 
+import java.util.stream.IntStream;
+import org.trixel.job.join.Join;
+import java.util.List;
+import org.trixel.job.join.Match;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.cell.PatchFootprint;
+import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.compute.stencil.StencilFinder;
+import org.trixel.compute.stencil.StencilLine;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+
 /** The space half of a join, for one {@link Layout}: where the partners of its cells lie. */
 final class Reach {
     private static final int POINT_BYTES = 2048;

@@ -1,5 +1,40 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import org.trixel.compute.eval.BoundsFilter;
+import java.util.Comparator;
+import org.trixel.job.expression.Expression;
+import org.trixel.compute.groups.GridGroups;
+import org.trixel.piece.GridPatch;
+import org.trixel.compute.groups.GroupSink;
+import java.util.HashMap;
+import org.trixel.job.Job;
+import org.trixel.job.join.Join;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.job.join.Match;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.trixel.piece.Patch;
+import org.trixel.compute.cell.PatchFootprint;
+import org.trixel.compute.scan.PatchPruner;
+import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.plain.PlainScanner;
+import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.compute.task.RecentValues;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.piece.rows.Slots;
+import org.trixel.compute.stencil.StencilFinder;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import org.trixel.compute.task.TileInput;
+import org.trixel.compute.scan.TileScanner;
+import org.trixel.mesh.Trixel;
+import org.trixel.compute.scan.VisitCursor;
+import org.trixel.model.work.YieldPoint;
+
 /**
  * The fast path for a rectilinear driver whose partners are rectilinear grids too. Every job is the same {@link Walk} down
  * each patch's lines: {@link Condition}s narrow a {@link Line}'s cells, {@link Collector}s add those to totals by column,

@@ -1,5 +1,20 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.compute.rows.loops.Fold;
+import com.google.common.primitives.Ints;
+import static org.trixel.piece.rows.Sheet.LANES;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.model.dataset.RectilinearGrid;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.compute.stencil.StencilLine;
+import org.trixel.compute.rows.loops.StencilLoops;
+import java.util.stream.Stream;
+
 /**
  * Partners that lie in runs along the partner's rows, a run for each driving column: those of {@code radius}, and the
  * single ones of other matches. A run's sum is the difference of two prefix sums, so a longer one costs no more.

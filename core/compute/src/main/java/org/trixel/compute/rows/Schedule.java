@@ -1,5 +1,18 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.trixel.compute.state.CellCounts;
+import org.trixel.piece.GridPatch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.piece.rows.Slots;
+import org.trixel.job.group.ValueAxis;
+import org.trixel.compute.scan.VisitCursor;
+
 /**
  * All that follows from the times of a driving patch: each step's period and partners' steps, and its {@link Pass}es at
  * each visit. Most patches of a tile have the same times, and share one.

@@ -1,5 +1,9 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.compute.rows.loops.Fold;
+import static org.trixel.piece.rows.Sheet.LANES;
+
 /** Where the partners of one driving patch's cells lie in a {@link Canvas}, and how to sweep over them. */
 sealed interface Stencil permits RunStencil, WindowStencil {
     /** From one level to the next in a sweep's result: a row of a patch, and one cache line more. */

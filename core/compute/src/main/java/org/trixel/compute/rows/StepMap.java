@@ -1,5 +1,10 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import com.google.common.primitives.Ints;
+import org.trixel.compute.cell.PartnerSteps;
+import org.trixel.piece.rows.Slots;
+
 /**
  * The time half of a join, for one {@link Pass}. The partner's steps that the pass needs are brought into up to 32
  * <i>levels</i>. Mostly each driving step has one, and the level is then the step.

@@ -1,5 +1,15 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.piece.GridPatch;
+import static org.trixel.piece.rows.Sheet.LANES;
+import org.jspecify.annotations.Nullable;
+import org.trixel.piece.RowBuffer;
+import org.trixel.piece.rows.RowSource;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.compute.rows.loops.WordLoops;
+import static java.util.Objects.requireNonNull;
+
 /**
  * Reads one layer of a patch in step with a {@link Line}. It does nothing until it is asked, so a layer that the filter
  * makes unnecessary is never read, and a line is decoded only at the slots that it still keeps by then.

@@ -1,5 +1,9 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import static org.trixel.piece.rows.Sheet.LANES;
+import org.trixel.compute.rows.loops.StencilLoops;
+
 /** One {@link StencilLoops.Part} of a {@link Canvas}'s values, or the prefix sums of that, laid out as those are. */
 final class SumPlane {
     final StencilLoops.Part part;

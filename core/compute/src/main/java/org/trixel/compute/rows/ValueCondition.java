@@ -1,5 +1,21 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.piece.rows.Coding;
+import org.trixel.job.expression.Expression;
+import org.trixel.compute.eval.ExpressionInputs;
+import java.util.stream.IntStream;
+import static org.trixel.piece.rows.Sheet.LANES;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.piece.rows.Slots;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import org.trixel.compute.eval.ThresholdCondition;
+import org.trixel.compute.rows.loops.WordLoops;
+
 /** Predicate pushdown: a condition on one stored value, which is tested on its classes or its codes where it can be. */
 final class ValueCondition implements Condition {
     private static final int CLASSES = 16;

@@ -1,5 +1,18 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.groups.GroupRuns;
+import static org.trixel.piece.rows.Sheet.LANES;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.state.PairState;
+import org.trixel.compute.rows.loops.RegisterLoops;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.ValueState;
+import org.trixel.model.work.YieldPoint;
+
 import java.util.function.IntConsumer;
 /** Lists the kept cells of a register with their groups, run by run, for the states that take values one by one. */
 final class ValueLists {

@@ -1,5 +1,8 @@
 package org.trixel.compute.rows;
 
+import org.trixel.piece.rows.Coding;
+import java.util.List;
+
 /**
  * What the bounds of some codings prove about their values, for sums in fixed point.
  *

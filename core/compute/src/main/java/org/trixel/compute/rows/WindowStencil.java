@@ -1,5 +1,18 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.compute.rows.loops.Fold;
+import org.trixel.model.dataset.GridExtents;
+import java.util.stream.IntStream;
+import static org.trixel.piece.rows.Sheet.LANES;
+import org.trixel.job.join.Match;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.PatchFootprint;
+import org.trixel.model.dataset.RectilinearGrid;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.compute.rows.loops.StencilLoops;
+
 /** The same box of rows and columns round every cell. It is swept down the columns, and then along the row. */
 final class WindowStencil implements Stencil {
     private final long[] cells;

@@ -1,5 +1,11 @@
 package org.trixel.compute.rows.loops;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import static org.trixel.piece.rows.Sheet.LANES;
+import org.trixel.job.join.Reduce;
+import org.trixel.piece.simd.VectorKernels;
+
 /**
  * The loops that bring partners' values to driving cells. Each works on one strip of 16 doubles, at some {@code levels}:
  * a bit for each, of which number {@code n} lies {@code n} strides on.

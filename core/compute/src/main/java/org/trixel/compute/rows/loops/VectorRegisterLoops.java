@@ -1,5 +1,8 @@
 package org.trixel.compute.rows.loops;
 
+import static jdk.incubator.vector.VectorOperators.NE;
+import jdk.incubator.vector.VectorMask;
+
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.D2F;
 import static jdk.incubator.vector.VectorOperators.F2D;

@@ -1,5 +1,23 @@
 package org.trixel.compute.rows.loops;
 
+import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
+import jdk.incubator.vector.DoubleVector;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static org.trixel.compute.rows.loops.Species.HALF;
+import static org.trixel.compute.rows.loops.Species.HALF_INTS;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import jdk.incubator.vector.IntVector;
+import static org.trixel.piece.rows.Sheet.LANES;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import jdk.incubator.vector.LongVector;
+import static jdk.incubator.vector.VectorOperators.MAX;
+import static jdk.incubator.vector.VectorOperators.MIN;
+import static jdk.incubator.vector.VectorOperators.NE;
+import org.trixel.job.join.Reduce;
+import jdk.incubator.vector.VectorMask;
+import static org.trixel.compute.rows.loops.Species.WIDE;
+
 final class VectorStencilLoops extends StencilLoops {
     @Override
     public void fill(double value, int levels, double[] out, int to, int stride) {
