@@ -1,5 +1,8 @@
 package org.trixel.compute;
 
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.function.BiFunction;
@@ -64,7 +67,6 @@ class RowScannerTest {
                     where: %s
                     group: {%s}
                     compute: {%s}
-                    halo: exchange
                     """.formatted(
                             near,
                             pick(random, "1", "p.b == 0", "p.a > 0.3 or d.b == 1", "d.a <= 280 and p.b < 2", "d.a > -0.01", "p.a != 0"),
@@ -104,6 +106,7 @@ class RowScannerTest {
         int cells = rows * columns;
         int[] latitudes = IntStream.range(0, cells).map(cell -> grid.latitude(cell / columns)).toArray();
         int[] longitudes = IntStream.range(0, cells).map(cell -> grid.longitude(cell % columns)).toArray();
+        Schema schema = RandomArchives.dataset(name, grid, Schema.Timing.INSTANTS).schema();
         int missingEvery = random.nextBoolean() ? Integer.MAX_VALUE : 300;
         List<Archive.Field> fields = new ArrayList<>();
         for (int step = 0; step < steps; step++) {
@@ -118,7 +121,7 @@ class RowScannerTest {
                     IngestUnit.Step.at(times[0]), columns, latitudes, longitudes, times,
                     List.of(new LayerValues.Doubles(values, packing(kind, step)), mask)));
         }
-        return new Archive(RandomArchives.dataset(name, grid, Schema.Timing.INSTANTS), fields);
+        return new Archive(new Dataset(name, schema, new Halo(size * 300L, Calendar.HOUR_MILLIS), Map.of()), fields);
     }
 
     private static IntToDoubleFunction values(int kind, int step, Random random) {
