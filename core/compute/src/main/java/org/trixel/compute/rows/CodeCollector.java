@@ -2,226 +2,154 @@ package org.trixel.compute.rows;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import org.trixel.job.expression.BinaryOperator;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.piece.rows.Coding;
-import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
-import org.trixel.compute.rows.loops.FloatScale;
+import org.trixel.job.expression.Expression;
+import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
-import org.trixel.compute.rows.loops.Limbs;
 import java.util.List;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 import org.trixel.compute.state.Moments;
 import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import org.trixel.compute.scan.ScanState;
 import java.util.Set;
 import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
-import org.trixel.compute.rows.loops.TotalLoops;
 import org.trixel.compute.rows.loops.WordLoops;
 
 /**
- * The count and sum of one stored layer, straight from its codes. Their bounds give a quantum, so that exact sums are
- * additions of integers. A walk whose codings prove nothing goes to a {@link FormulaCollector}.
+ * The {@link Moments} of a stored layer, straight from its codes ({@link CodeMoments}). It also sums such a layer plus or
+ * minus a constant or another layer, term by term, where their bounds prove that the one addition does not round. A walk
+ * for which they prove nothing goes to the general collector.
  */
 final class CodeCollector implements Collector {
-    static final Set<Moments.Part> SUPPORTED_PARTS = Set.of(Moments.Part.SUM);
     private static final int[] NONE = new int[STRIPS];
 
-    /** Keeps the magic numbers of floats normal and finite. */
-    private static final int MAX_FLOAT_EXPONENT = 100;
-
-    private enum Way {
-        COUNTS,
-        FLOATS,
-        PACKED,
-        GENERAL
-    }
+    private record Term(Supplier<Operand> operand, CodeMoments totals) {}
 
     private final Moments moments;
     private final Walk walk;
-    private final Supplier<Operand> operand;
     private final Supplier<Collector> general;
     private final GroupSink sink;
-    private final int[] words = new int[COLUMNS];
-    private final int[] live = new int[STRIPS];
-    private final int[] coded = new int[STRIPS];
-    private final List<FloatScale> scales = new ArrayList<>();
+    private final List<Term> terms = new ArrayList<>();
+    private final int[] valid = new int[COLUMNS];
+    private double constant;
+
+    /** The line's cells that count. */
+    private int[] words = valid;
 
     /** By class and column. */
     private int[] counts = {};
 
-    private int[] highs = {};
-    private int[] lows = {};
-    private long[] sums = {};
-
-    private Way way = Way.COUNTS;
-    private List<Coding> codings = List.of();
-    private int quantum;
-
-    /** What is taken from each packed value, so that the rest fits one limb. */
-    private double centre;
-
-    private boolean hasUncoded;
+    private boolean serves;
     private long stamp;
     private @Nullable GroupRuns pending;
 
-    CodeCollector(ScanState state, Moments moments, Walk walk, Supplier<Operand> operand, Supplier<Collector> general) {
+    static Optional<Collector> of(
+            ScanState state, ScanState.Target target, Walk walk, Formula.Leaves leaves, Supplier<Collector> general) {
+        if (!(target.state() instanceof Moments moments) || !moments.needsOnly(CodeMoments.SUPPORTED_PARTS)) {
+            return Optional.empty();
+        }
+        CodeCollector collector = new CodeCollector(state, moments, walk, general);
+        boolean isLinear = target.argument() instanceof Expression.Binary(var operator, var left, var right)
+                        && (operator == BinaryOperator.ADD || operator == BinaryOperator.SUBTRACT)
+                ? moments.needsOnly(Set.of(Moments.Part.SUM))
+                        && collector.tryToAddTerm(left, 1, leaves)
+                        && collector.tryToAddTerm(right, operator == BinaryOperator.ADD ? 1 : -1, leaves)
+                : collector.tryToAddTerm(target.argument(), 1, leaves);
+        return isLinear && !collector.terms.isEmpty() ? Optional.of(collector) : Optional.empty();
+    }
+
+    private CodeCollector(ScanState state, Moments moments, Walk walk, Supplier<Collector> general) {
         this.moments = moments;
         this.walk = walk;
-        this.operand = operand;
         this.general = Suppliers.memoize(general::get);
         sink = new GroupSink(state);
+    }
+
+    private boolean tryToAddTerm(Expression term, int sign, Formula.Leaves leaves) {
+        if (term instanceof Expression.Value value) {
+            return terms.add(new Term(leaves.operandOf(value), new CodeMoments(moments, sign, walk, sink)));
+        }
+        constant = ExpressionInputs.of(term).isConstant() ? sign * term.evaluate(_ -> Double.NaN) : Double.NaN;
+        return Double.isFinite(constant);
     }
 
     @Override
     public void load() {
         if (stamp != walk.stamp) {
             stamp = walk.stamp;
-            way = operand.get() instanceof StoredLayer stored ? choose(stored.source().codings()) : Way.GENERAL;
-            makeRoom(walk.pass.classes * COLUMNS);
+            serves = tryToEnter();
         }
-        if (way == Way.GENERAL) {
+        if (!serves) {
             general.get().load();
-        } else {
-            WordLoops.best().intersect(walk.line.keep, operand.get().valid(), words, live);
+            return;
+        }
+        words = walk.line.keep;
+        for (int i = 0; i < terms.size(); i++) {
+            words = ((StoredLayer) terms.get(i).operand.get()).keptOf(words, valid);
         }
     }
 
-    private void makeRoom(int length) {
-        if (counts.length < length) {
-            MemoryAccount.current().add(MemoryUse.FORMULAS, (3L * Integer.BYTES + Long.BYTES) * (length - counts.length));
-            counts = new int[length];
-            highs = new int[length];
-            lows = new int[length];
-            sums = new long[length];
-        }
-    }
-
-    private Way choose(List<Coding> next) {
-        codings = next;
-        centre = 0;
-        if (!moments.needsSums() || next.isEmpty()) {
-            return Way.COUNTS;
-        }
-        ValueSpan span = ValueSpan.of(next);
-        quantum = span.quantum();
-        boolean areFloats = span.bits() < 2 * Limbs.FLOAT_BITS && Math.abs(quantum) + 2 * Limbs.FLOAT_BITS < MAX_FLOAT_EXPONENT;
-        boolean areWhole = Math.abs(quantum) < MAX_FLOAT_EXPONENT;
-        scales.clear();
-        for (Coding coding : next) {
-            areFloats &= givesFloats(coding);
-            areWhole &= coding.kind() == Coding.Kind.WHOLE;
-            scales.add(FloatScale.of(coding, quantum));
-        }
-        return areFloats ? Way.FLOATS : areWhole && findCentre() ? Way.PACKED : Way.GENERAL;
-    }
-
-    private static boolean givesFloats(Coding coding) {
-        boolean isSmall = coding.least() >= -FloatScale.MAX_MULTIPLE && coding.greatest() <= FloatScale.MAX_MULTIPLE;
-        return !coding.isPacked()
-                && switch (coding.kind()) {
-                    case WHOLE -> isSmall;
-                    case STEPPED -> isSmall && coding.origin() == 0 && FloatScale.canMultiply(coding.step());
-                    case FLOAT -> true;
-                    case DOUBLE -> false;
-                };
-    }
-
-    /** Returns whether all values lie within one limb of it. */
-    private boolean findCentre() {
-        double least = Double.POSITIVE_INFINITY;
-        double greatest = Double.NEGATIVE_INFINITY;
-        for (Coding coding : codings) {
-            double zero = coding.value(coding.zero(), 0) == 0 ? 0 : coding.value(coding.least(), 0);
-            for (double value : new double[] {zero, coding.value(coding.least(), 0), coding.value(coding.greatest(), 0)}) {
-                least = Math.min(least, value);
-                greatest = Math.max(greatest, value);
+    private boolean tryToEnter() {
+        double least = constant;
+        double greatest = constant;
+        int quantum = ValueSpan.lowestBit(constant);
+        for (Term term : terms) {
+            if (!(term.operand.get() instanceof StoredLayer stored) || !term.totals.tryToEnter(stored.source().codings())) {
+                return false;
             }
+            least += term.totals.least;
+            greatest += term.totals.greatest;
+            quantum = Math.min(quantum, term.totals.quantum);
         }
-        // A multiple of a far coarser quantum, so that the magic number less the centre is exact.
-        double middle = Math.scalb(Math.rint(Math.scalb(least + greatest, -quantum - 41)), quantum + 40);
-        boolean fits = Math.max(greatest - middle, middle - least) < Math.scalb(0x1.fp50, quantum)
-                && Math.abs(middle) < Math.scalb(0x1p80, quantum);
-        centre = fits ? middle : 0;
-        return fits;
+        if (counts.length < walk.pass.classes * COLUMNS) {
+            counts = new int[walk.pass.classes * COLUMNS];
+        }
+        // A zero among the terms adds without rounding too.
+        return (terms.size() == 1 && constant == 0) || Math.getExponent(Math.max(-least, greatest)) < quantum + 53;
     }
 
     @Override
     public void add() {
-        if (way == Way.GENERAL) {
+        if (!serves) {
             general.get().add();
             return;
         }
         pending = walk.runs();
         WordLoops.best().count(words, NONE, walk.sets, walk.pass.classes, counts);
-        if (way != Way.COUNTS && (live[0] | live[1] | live[2] | live[3]) != 0) {
-            addCodes(((StoredLayer) operand.get()).decode());
-        }
-    }
-
-    private void addCodes(DecodedLine decoded) {
-        TotalLoops loops = TotalLoops.best();
-        int[] codes = decoded.sheet.codes();
-        for (int i = 0; i < codings.size(); i++) {
-            Coding coding = codings.get(i);
-            for (int strip = 0; strip < STRIPS; strip++) {
-                coded[strip] = live[strip] & decoded.live[strip] & coding.slots();
-            }
-            if (way == Way.FLOATS) {
-                loops.sumFloats(codes, words, coded, walk.sets, walk.pass.classes, scales.get(i), highs, lows);
-            } else {
-                double magic = Limbs.magic(quantum);
-                loops.sumPacked(
-                        codes, words, coded, walk.sets, walk.pass.classes, coding.packing().scale(), coding.packing().offset(),
-                        magic - centre, Double.doubleToRawLongBits(magic), sums);
-            }
-        }
-        int uncoded = 0;
-        for (int strip = 0; strip < STRIPS; strip++) {
-            uncoded |= live[strip] & ~decoded.live[strip];
-        }
-        // Those cells are +0, and must not have the centre added. Packed values have no use for the low limb.
-        if (centre != 0 && uncoded != 0) {
-            WordLoops.best().count(words, decoded.live, walk.sets, walk.pass.classes, lows);
-            hasUncoded = true;
+        for (int i = 0; i < terms.size(); i++) {
+            terms.get(i).totals.add((StoredLayer) terms.get(i).operand.get(), words);
         }
     }
 
     @Override
     public void flush() {
-        if (way == Way.GENERAL) {
+        if (!serves) {
             general.get().flush();
         }
         if (pending == null) {
             return;
         }
-        Pass pass = walk.pass;
-        int length = pass.classes * COLUMNS;
-        for (int i = 0; way == Way.FLOATS && i < length; i++) {
-            sums[i] = ((long) highs[i] << Limbs.FLOAT_BITS) + lows[i];
-        }
-        for (int set = 0, origin = 0; set < pass.classes; set++, origin += COLUMNS) {
+        for (int set = 0; set < walk.pass.classes; set++) {
             walk.enter(sink, pending, set, counts);
             sink.addCounts(moments);
-            if (way != Way.COUNTS) {
-                sink.addSums(moments, sums, origin, quantum);
+            if (constant != 0 && moments.needsSums()) {
+                sink.addCentre(moments, constant);
             }
-            if (centre != 0) {
-                sink.addCentre(moments, centre);
+            for (Term term : terms) {
+                term.totals.flush(set);
             }
-            if (hasUncoded) {
-                walk.enter(sink, pending, set, lows);
-                sink.addCentre(moments, -centre);
+            for (Term term : terms) {
+                term.totals.flushZeros(pending, set);
             }
         }
-        Arrays.fill(counts, 0, length, 0);
-        Arrays.fill(highs, 0, length, 0);
-        Arrays.fill(lows, 0, length, 0);
-        Arrays.fill(sums, 0, length, 0);
+        Arrays.fill(counts, 0, walk.pass.classes * COLUMNS, 0);
+        for (Term term : terms) {
+            term.totals.clear();
+        }
         pending = null;
-        hasUncoded = false;
     }
 }

@@ -1,5 +1,7 @@
 package org.trixel.compute.rows;
 
+import java.util.Optional;
+
 import java.util.ArrayList;
 import org.trixel.job.expression.Expression;
 import org.trixel.compute.eval.ExpressionInputs;
@@ -33,12 +35,10 @@ interface Collector {
         for (List<ScanState.Target> targets : byValues.values()) {
             Supplier<Collector> general = () -> new FormulaCollector(state, targets, List.of(), walk, leaves);
             collectors.add(
-                    targets.size() == 1
-                                    && targets.getFirst().argument() instanceof Expression.Value value
-                                    && targets.getFirst().state() instanceof Moments moments
-                                    && moments.needsOnly(CodeCollector.SUPPORTED_PARTS)
-                            ? new CodeCollector(state, moments, walk, leaves.operandOf(value), general)
-                            : general.get());
+                    Optional.of(targets.getFirst())
+                            .filter(_ -> targets.size() == 1)
+                            .flatMap(only -> CodeCollector.of(state, only, walk, leaves, general))
+                            .orElseGet(general));
         }
         if (!state.pairTargets().isEmpty()) {
             collectors.add(new FormulaCollector(state, List.of(), state.pairTargets(), walk, leaves));

@@ -38,7 +38,6 @@ final class ColumnMoments {
     /** The line's cells that have a value in the register. */
     private final int[] words = new int[COLUMNS];
 
-    private final int[] live = new int[STRIPS];
     private final int[] exponents = new int[2];
     private int[] counts = {};
     private final long[][] sums;
@@ -66,7 +65,6 @@ final class ColumnMoments {
         hasEntries = (entries[0] | entries[1] | entries[2] | entries[3]) != 0;
         if (hasEntries) {
             TotalLoops.best().survey(register, entries, words, exponents);
-            WordLoops.best().intersect(words, walk.line.keep, words, live);
         }
     }
 
@@ -98,13 +96,13 @@ final class ColumnMoments {
         TotalLoops loops = TotalLoops.best();
         WordLoops.best().count(words, NONE, walk.sets, classes, counts);
         if (addsSums && sums.length > 0) {
-            loops.sum(register, entries, words, walk.sets, classes, Limbs.magic(top - Limbs.BITS), sums);
+            loops.sum(register, entries, walk.sets, classes, Limbs.magic(top - Limbs.BITS), sums);
         }
         if (addsSums && squares.length > 0) {
-            loops.sumSquares(register, entries, words, walk.sets, classes, Limbs.magic(2 * top - Limbs.BITS), squares);
+            loops.sumSquares(register, entries, walk.sets, classes, Limbs.magic(2 * top - Limbs.BITS), squares);
         }
         if (moments.needsExtremes()) {
-            loops.bound(register, entries, words, walk.sets, classes, least, greatest);
+            loops.bound(register, entries, walk.sets, classes, least, greatest);
         }
         return true;
     }

@@ -1,5 +1,9 @@
 package org.trixel.compute.rows;
 
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.rows.loops.RegisterLoops;
+import org.trixel.piece.rows.Slots;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import org.trixel.job.expression.BinaryOperator;
@@ -62,6 +66,11 @@ final class Formula {
     private final double[][] restValues;
 
     private final double[] restLatitudes = new double[ROWS];
+    private final int[] offsets = new int[Slots.MAX];
+
+    /** By expression: its register, if its operands' NaN does not carry over to it. */
+    private final double[] @Nullable [] masked;
+
     private boolean hasRest;
 
     /** @param mayHaveRest whether the caller can take one */
@@ -91,6 +100,9 @@ final class Formula {
                     leaves.operandOf((Expression.Value) term.getFirst()),
                     leaves.operandOf((Expression.Value) term.getLast())));
         }
+        masked = expressions.stream()
+                .map(each -> values.stream().anyMatch(each::isMissingWith) ? null : Canvas.withRoom(new double[0], ExpressionProgram.LENGTH))
+                .toArray(double[][]::new);
         restValues = new double[expressions.size()][ROWS];
         Arrays.fill(restLatitudes, Double.NaN);
     }
@@ -123,6 +135,20 @@ final class Formula {
                 loaders.get(i).load(entries, program.inputs().get(i).values());
             }
             program.run(count);
+            for (int i = 0; i < masked.length; i++) {
+                if (masked[i] != null) {
+                    mask(program.output(i), masked[i]);
+                }
+            }
+        }
+    }
+
+    private void mask(double[] register, double[] out) {
+        for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
+            for (int slot = 0; slot < Slots.MAX; slot++) {
+                offsets[slot] = LANES * Integer.bitCount(entries[strip] & (1 << slot) - 1);
+            }
+            RegisterLoops.best().copy(register, to, offsets, line.keep, strip * LANES, entries[strip], entries[strip], out, to, LANES);
         }
     }
 
@@ -136,7 +162,9 @@ final class Formula {
         System.arraycopy(line.keep, 0, rest, 0, COLUMNS);
         System.arraycopy(line.live, 0, restLive, 0, STRIPS);
         for (Supplier<Operand> operand : operands) {
-            WordLoops.best().intersect(rest, operand.get().valid(), rest, restLive);
+            if (operand.get().mayHaveMissing()) {
+                WordLoops.best().intersect(rest, operand.get().valid(), rest, restLive);
+            }
         }
         Arrays.fill(entries, 0);
         for (Factors term : terms) {
@@ -151,9 +179,9 @@ final class Formula {
         hasRest = !Arrays.equals(entries, restLive);
     }
 
-    /** An expression's values at the {@link #entries}. Those of cells that are not kept are undefined. */
+    /** An expression's values at the {@link #entries}. Those of cells that are not kept are NaN. */
     double[] register(int expression) {
-        return program.output(expression);
+        return masked[expression] == null ? program.output(expression) : masked[expression];
     }
 
     /** NaN if there is no rest, or if that is missing. */

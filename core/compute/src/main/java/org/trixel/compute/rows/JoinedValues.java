@@ -44,6 +44,11 @@ final class JoinedValues implements Operand {
     }
 
     @Override
+    public boolean mayHaveMissing() {
+        return false;
+    }
+
+    @Override
     public int[] valid() {
         return ALL;
     }

@@ -1,5 +1,8 @@
 package org.trixel.compute.rows;
 
+import java.util.Arrays;
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 
 import org.trixel.compute.rows.loops.WordLoops;
@@ -38,17 +41,22 @@ final class Line {
         stamp++;
         WordLoops loops = WordLoops.best();
         int old = 0;
+        Arrays.fill(live, 0);
         for (int row = firstRow(), end = row + fold, next; row < end; row = next) {
             next = row + 1;
             while (next < end && cells[next] == cells[row]) {
                 next++;
             }
             if (cells[row] != 0) {
-                loops.fill(cells[row], slotsOf(row, next) & wanted, old, keep);
+                int some = slotsOf(row, next) & wanted;
+                loops.fill(cells[row], some, old, keep);
+                for (int strip = 0; strip < STRIPS; strip++) {
+                    live[strip] |= (char) (cells[row] >>> strip * LANES) == 0 ? 0 : some;
+                }
                 old = -1;
             }
         }
-        return old != 0 && narrow(keep);
+        return old != 0;
     }
 
     /** Keeps only those cells that some words have too, and returns whether any is left. */

@@ -5,6 +5,9 @@ package org.trixel.compute.rows;
  * the cells that the line keeps, until the line moves on, and nobody may change it.
  */
 interface Operand {
+    /** False only if all the cells that the line keeps are {@link #valid}. */
+    boolean mayHaveMissing();
+
     /** A word for each column, whose clear bits are missing. So may be others, among the {@link #gaps}. */
     int[] valid();
 

@@ -21,8 +21,13 @@ final class Operands {
     private static final Operand MISSING = new Operand() {
         private final int[] none = new int[COLUMNS];
 
-        @Override
-        public int[] valid() {
+    @Override
+    public boolean mayHaveMissing() {
+        return true;
+    }
+
+    @Override
+    public int[] valid() {
             return none;
         }
 

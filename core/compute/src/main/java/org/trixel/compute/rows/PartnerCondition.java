@@ -1,5 +1,7 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.Arrays;
 import org.trixel.compute.eval.BoundsFilter;
 import static org.trixel.piece.GridPatch.COLUMNS;
@@ -129,16 +131,9 @@ final class PartnerCondition implements Condition {
                 }
                 if ((carriedSegments >>> number & 1) == 0) {
                     carriedSegments |= 1L << number;
-                    pick(block.words, partnerRow % ROWS * COLUMNS, map.columns, first, first + Long.bitCount(segment));
+                    WordLoops.best().pick(block.words, partnerRow % ROWS * COLUMNS, map.columns, first, first + Long.bitCount(segment), carried);
                 }
             }
-        }
-    }
-
-    private void pick(int[] words, int start, int[] columns, int from, int to) {
-        int[] out = carried;
-        for (int x = from; x < to; x++) {
-            out[x] = words[start + (columns[x] & COLUMNS - 1)];
         }
     }
 
@@ -154,7 +149,7 @@ final class PartnerCondition implements Condition {
 
     private Tested testBlock(BlockKey key) {
         Partner.Block block = partner.block(key.block, key.numbers);
-        int[] words = new int[GridPatch.MAX_CELLS];
+        int[] words = new int[GridPatch.MAX_CELLS + LANES];
         int unmatched = walk.pass.partnerSteps.get(value.join()).unmatched & whenMissing;
         if (unmatched != 0) {
             Arrays.fill(words, unmatched);
@@ -187,8 +182,8 @@ final class PartnerCondition implements Condition {
         partnerLine.enter(slots);
         stored.enter(patch, key.layer, steps);
         for (int line = 0; line < slots.lines(); line++) {
-            if (partnerLine.moveTo(line, patch.rowMasks(), wanted) && partnerLine.narrow(test.passing())) {
-                System.arraycopy(partnerLine.keep, 0, lines, line * COLUMNS, COLUMNS);
+            if (partnerLine.moveTo(line, patch.rowMasks(), wanted)) {
+                WordLoops.best().share(partnerLine.keep, test.passing(), lines, line * COLUMNS);
             }
         }
         return lines;

@@ -21,7 +21,6 @@ final class StoredLayer implements Operand {
     private final RowBuffer buffer = new RowBuffer();
     private final DecodedLine decoded = new DecodedLine();
     private final int[] kept = new int[COLUMNS];
-    private final int[] scratch = new int[STRIPS];
     private @Nullable GridPatch patch;
     private @Nullable RowSource source;
     private int layer;
@@ -59,6 +58,11 @@ final class StoredLayer implements Operand {
     }
 
     @Override
+    public boolean mayHaveMissing() {
+        return source().mayHaveMissing();
+    }
+
+    @Override
     public int[] valid() {
         if (movedStamp != line.stamp) {
             if (!isStarted) {
@@ -69,6 +73,15 @@ final class StoredLayer implements Operand {
             movedStamp = line.stamp;
         }
         return decoded.valid;
+    }
+
+    /** Those of some of the patch's cells that have values: the very same words, or else these others. */
+    int[] keptOf(int[] words, int[] others) {
+        if (!source().mayHaveMissing()) {
+            return words;
+        }
+        WordLoops.best().share(words, valid(), others, 0);
+        return others;
     }
 
     DecodedLine decode() {
@@ -93,10 +106,11 @@ final class StoredLayer implements Operand {
 
     @Override
     public void write(int[] entries, double[] register) {
-        WordLoops.best().intersect(line.keep, decode().valid, kept, scratch);
+        int[] words = keptOf(line.keep, kept);
+        var _ = decode();
         for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
             if (entries[strip] != 0) {
-                decoded.widen(kept, strip * LANES, entries[strip], entries[strip], register, to, LANES);
+                decoded.widen(words, strip * LANES, entries[strip], entries[strip], register, to, LANES);
             }
         }
     }

@@ -26,7 +26,6 @@ final class ValueCondition implements Condition {
     private final int passingClasses;
     private final boolean holdsForMissing;
     private final int[] words = new int[COLUMNS];
-    private final int[] scratch = new int[STRIPS];
 
     /** The codings that were last met, and for each the least and the greatest code that passes. */
     private List<Coding> codings = List.of();
@@ -64,7 +63,7 @@ final class ValueCondition implements Condition {
                 words[x] |= ~valid[x];
             }
         } else if (stored.source().mayHaveMissing()) {
-            WordLoops.best().intersect(words, valid, words, scratch);
+            WordLoops.best().share(words, valid, words, 0);
         }
         return words;
     }

@@ -56,7 +56,7 @@ record ValueSpan(int top, int quantum) {
         return Math.getExponent(shareSign ? Math.min(Math.abs(first), Math.abs(last)) : 0) - bits;
     }
 
-    private static int lowestBit(double number) {
+    static int lowestBit(double number) {
         long mantissa = Double.doubleToRawLongBits(number) | 1L << 52;
         return number == 0 ? Double.MAX_EXPONENT : Math.getExponent(number) - 52 + Long.numberOfTrailingZeros(mantissa);
     }

@@ -5,10 +5,10 @@ package org.trixel.compute.rows.loops;
  * the sum's bits, less the magic number's, count those quanta. What was rounded off goes to the next <i>limb</i>.
  */
 public final class Limbs {
-    /** Of a long. A column adds at most 1,024 cells, each with up to two terms, so no total overflows. */
-    public static final int BITS = 50;
+    /** Of a long. A line's 32 terms can be added to one magic number, and a column's 2,048 to one total. */
+    public static final int BITS = 45;
 
-    /** Likewise of an int, with one term, and a sign of its own. */
+    /** Of an int, which takes a column's 1,024 terms. The sign is one of them. */
     public static final int FLOAT_BITS = 21;
 
     private Limbs() {}

@@ -9,7 +9,7 @@ import org.trixel.piece.rows.Sheet;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * The loops that add cells to totals by column. They take the cells whose bits are set in the {@code words}, and have
+ * The loops that add cells to totals by column. They take the codes whose bits are set in the {@code words}, or the values that are not NaN, and have
  * 64 totals for each of some {@code sets} of slots. Their callers prove that no sum rounds (see {@link Limbs}).
  */
 public class TotalLoops {
@@ -19,6 +19,10 @@ public class TotalLoops {
 
     /** The factor from one limb's magic number to the next one's. */
     static final double NEXT = Math.scalb(1.0, -Limbs.BITS);
+
+    private interface CodeAction {
+        void accept(int code, int total);
+    }
 
     private interface CellAction {
         void accept(double value, int total);
@@ -62,7 +66,7 @@ public class TotalLoops {
     }
 
     /**
-     * Writes the words of a register's cells that are not missing. Writes two biased exponents too: the greatest of
+     * Writes the words of a register's cells that are not missing. Writes two biased exponents too: one that is no less than that of
      * any value, and one that is no greater than that of any but zero, or 2,047 if all are zero.
      */
     public void survey(double[] register, int[] entries, int[] words, int[] exponents) {
@@ -85,16 +89,42 @@ public class TotalLoops {
         exponents[1] = (int) (least >>> 52);
     }
 
+    /** Adds the squares of codes at the live slots as float32, in two limbs, of which the first has this magic number. */
+    public void sumFloatSquares(
+            int[] codes, int[] words, int[] live, int[] sets, int setCount, FloatScale scale, double magic, long[] highs, long[] lows) {
+        forEach(codes, words, live, sets, setCount, (code, at) -> {
+            double number = scale.number(code);
+            Limbs.add(Limbs.add(number * number, magic, highs, at), magic * NEXT, lows, at);
+        });
+    }
+
+    public void boundCodes(int[] codes, int[] words, int[] live, int[] sets, int setCount, int[] least, int[] greatest) {
+        forEach(codes, words, live, sets, setCount, (code, at) -> {
+            least[at] = Math.min(least[at], code);
+            greatest[at] = Math.max(greatest[at], code);
+        });
+    }
+
+    private static void forEach(int[] codes, int[] words, int[] live, int[] sets, int setCount, CodeAction action) {
+        for (int set = 0; set < setCount; set++) {
+            for (int x = 0; x < COLUMNS; x++) {
+                for (int left = words[x] & live[x / LANES] & sets[set]; left != 0; left &= left - 1) {
+                    action.accept(codes[Sheet.index(x, Integer.numberOfTrailingZeros(left))], set * COLUMNS + x);
+                }
+            }
+        }
+    }
+
     /** Adds a register's values in two limbs, of which the first has this magic number. */
-    public void sum(double[] register, int[] entries, int[] words, int[] sets, int setCount, double magic, long[][] limbs) {
-        forEach(register, entries, words, sets, setCount, (value, at) -> {
+    public void sum(double[] register, int[] entries, int[] sets, int setCount, double magic, long[][] limbs) {
+        forEach(register, entries, sets, setCount, (value, at) -> {
             Limbs.add(Limbs.add(value, magic, limbs[0], at), magic * NEXT, limbs[1], at);
         });
     }
 
     /** Likewise their squares, unrounded, in four. */
-    public void sumSquares(double[] register, int[] entries, int[] words, int[] sets, int setCount, double magic, long[][] limbs) {
-        forEach(register, entries, words, sets, setCount, (value, at) -> {
+    public void sumSquares(double[] register, int[] entries, int[] sets, int setCount, double magic, long[][] limbs) {
+        forEach(register, entries, sets, setCount, (value, at) -> {
             double square = value * value;
             double error = Math.fma(value, value, -square);
             double each = magic;
@@ -105,20 +135,21 @@ public class TotalLoops {
         });
     }
 
-    public void bound(double[] register, int[] entries, int[] words, int[] sets, int setCount, double[] least, double[] greatest) {
-        forEach(register, entries, words, sets, setCount, (value, at) -> {
-            least[at] = Math.min(least[at], value);
-            greatest[at] = Math.max(greatest[at], value);
+    public void bound(double[] register, int[] entries, int[] sets, int setCount, double[] least, double[] greatest) {
+        forEach(register, entries, sets, setCount, (value, at) -> {
+            least[at] = value < least[at] ? value : least[at];
+            greatest[at] = value > greatest[at] ? value : greatest[at];
         });
     }
 
-    private static void forEach(double[] register, int[] entries, int[] words, int[] sets, int setCount, CellAction action) {
+    private static void forEach(double[] register, int[] entries, int[] sets, int setCount, CellAction action) {
         for (int strip = 0, first = 0; strip < STRIPS; first += LANES * Integer.bitCount(entries[strip++])) {
             for (int set = 0; set < setCount; set++) {
-                for (int x = strip * LANES; x < (strip + 1) * LANES; x++) {
-                    for (int left = words[x] & entries[strip] & sets[set]; left != 0; left &= left - 1) {
-                        int at = first + LANES * RegisterLoops.rank(left, entries[strip]) + x % LANES;
-                        action.accept(register[at], set * COLUMNS + x);
+                for (int left = entries[strip] & sets[set]; left != 0; left &= left - 1) {
+                    for (int lane = 0, at = first + LANES * RegisterLoops.rank(left, entries[strip]); lane < LANES; lane++) {
+                        if (!Double.isNaN(register[at + lane])) {
+                            action.accept(register[at + lane], set * COLUMNS + strip * LANES + lane);
+                        }
                     }
                 }
             }
@@ -140,9 +171,12 @@ public class TotalLoops {
             loops.sumFloats(codes, words, live, sets, sets.length, bits, ints, ints);
             loops.sumFloats(codes, words, live, sets, sets.length, multiples, ints, ints);
             loops.sumPacked(codes, words, live, sets, sets.length, 1, 0, 0, 0, limbs[0]);
-            loops.sum(register, live, words, sets, sets.length, 1, limbs);
-            loops.sumSquares(register, live, words, sets, sets.length, 1, limbs);
-            loops.bound(register, live, words, sets, sets.length, register, register);
+            loops.sum(register, live, sets, sets.length, 1, limbs);
+            loops.sumSquares(register, live, sets, sets.length, 1, limbs);
+            loops.sumFloatSquares(codes, words, live, sets, sets.length, bits, 1, limbs[0], limbs[1]);
+            loops.sumFloatSquares(codes, words, live, sets, sets.length, multiples, 1, limbs[0], limbs[1]);
+            loops.boundCodes(codes, words, live, sets, sets.length, ints, ints);
+            loops.bound(register, live, sets, sets.length, register, register);
         };
     }
 }

@@ -1,5 +1,12 @@
 package org.trixel.compute.rows.loops;
 
+import static org.trixel.compute.rows.loops.Species.WIDE;
+
+import static org.trixel.compute.rows.loops.Species.longsAt;
+import static org.trixel.compute.rows.loops.Species.doublesAt;
+import static org.trixel.compute.rows.loops.Species.floatsAt;
+import static org.trixel.compute.rows.loops.Species.toFloats;
+import static org.trixel.compute.rows.loops.Species.orMissing;
 import static jdk.incubator.vector.VectorOperators.NE;
 import jdk.incubator.vector.VectorMask;
 
@@ -24,7 +31,7 @@ import jdk.incubator.vector.LongVector;
 import org.trixel.piece.rows.Coding;
 import org.trixel.piece.rows.Sheet;
 
-/** Each kind of code has a small loop of its own, since the JIT keeps vectors in registers only in small methods. */
+/** Each turn of a loop takes two vectors, which share the work of finding their slot. */
 final class VectorRegisterLoops extends RegisterLoops {
     @Override
     public void widen(
@@ -32,84 +39,77 @@ final class VectorRegisterLoops extends RegisterLoops {
         switch (coding.kind()) {
             case WHOLE -> widenWhole(coding, codes, words, x, slots, among, out, to, stride);
             case STEPPED -> widenStepped(coding, codes, words, x, slots, among, out, to, stride);
-            case FLOAT -> widenFloats(coding, codes, words, x, slots, among, out, to, stride);
-            case DOUBLE -> widenDoubles(coding, codes, lows, words, x, slots, among, out, to, stride);
+            case FLOAT -> widenFloats(codes, words, x, slots, among, out, to, stride);
+            case DOUBLE -> widenDoubles(codes, lows, words, x, slots, among, out, to, stride);
+        }
+        if (coding.kind() != Coding.Kind.WHOLE && coding.isPacked()) {
+            unpack(coding.packing().scale(), coding.packing().offset(), slots, among, out, to, stride);
         }
     }
 
-    private static void widenWhole(
-            Coding coding, int[] codes, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
+    private static void widenWhole(Coding coding, int[] codes, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
         double scale = coding.packing().scale();
         double offset = coding.packing().offset();
-        for (int lane = 0; lane < LANES; lane += HALF) {
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x + lane).convertShape(I2L, LONGS, 0);
+        for (int lane = 0; lane < LANES; lane += WIDE) {
+            LongVector kept = longsAt(words, x + lane);
+            LongVector more = longsAt(words, x + lane + HALF);
             for (int left = slots, first = Sheet.index(x + lane, 0); left != 0; left &= left - 1) {
-                IntVector some = IntVector.fromArray(HALF_INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
-                ((DoubleVector) some.convertShape(I2D, DOUBLES, 0))
-                        .mul(scale)
-                        .add(offset)
-                        .blend(Double.NaN, kept.and(left & -left).eq(0).cast(DOUBLES))
-                        .intoArray(out, to + lane + stride * rank(left, among));
+                int from = first + LANES * Integer.numberOfTrailingZeros(left);
+                int at = to + lane + stride * rank(left, among);
+                orMissing(doublesAt(codes, from).mul(scale).add(offset), kept, left & -left).intoArray(out, at);
+                orMissing(doublesAt(codes, from + HALF).mul(scale).add(offset), more, left & -left).intoArray(out, at + HALF);
             }
         }
     }
 
-    private static void widenStepped(
-            Coding coding, int[] codes, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
+    private static void widenStepped(Coding coding, int[] codes, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
         double step = coding.step();
         double origin = coding.origin();
-        double scale = coding.packing().scale();
-        double offset = coding.packing().offset();
-        for (int lane = 0; lane < LANES; lane += HALF) {
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x + lane).convertShape(I2L, LONGS, 0);
+        for (int lane = 0; lane < LANES; lane += WIDE) {
+            LongVector kept = longsAt(words, x + lane);
+            LongVector more = longsAt(words, x + lane + HALF);
             for (int left = slots, first = Sheet.index(x + lane, 0); left != 0; left &= left - 1) {
-                IntVector some = IntVector.fromArray(HALF_INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
-                DoubleVector exact = ((DoubleVector) some.convertShape(I2D, DOUBLES, 0)).mul(step).add(origin);
-                ((DoubleVector) exact.convertShape(D2F, HALF_FLOATS, 0).convertShape(F2D, DOUBLES, 0))
-                        .mul(scale)
-                        .add(offset)
-                        .blend(Double.NaN, kept.and(left & -left).eq(0).cast(DOUBLES))
-                        .intoArray(out, to + lane + stride * rank(left, among));
+                int from = first + LANES * Integer.numberOfTrailingZeros(left);
+                int at = to + lane + stride * rank(left, among);
+                orMissing(toFloats(doublesAt(codes, from).mul(step).add(origin)), kept, left & -left).intoArray(out, at);
+                orMissing(toFloats(doublesAt(codes, from + HALF).mul(step).add(origin)), more, left & -left).intoArray(out, at + HALF);
             }
         }
     }
 
-    private static void widenFloats(
-            Coding coding, int[] codes, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
-        double scale = coding.packing().scale();
-        double offset = coding.packing().offset();
-        for (int lane = 0; lane < LANES; lane += HALF) {
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x + lane).convertShape(I2L, LONGS, 0);
+    private static void widenFloats(int[] codes, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
+        for (int lane = 0; lane < LANES; lane += WIDE) {
+            LongVector kept = longsAt(words, x + lane);
+            LongVector more = longsAt(words, x + lane + HALF);
             for (int left = slots, first = Sheet.index(x + lane, 0); left != 0; left &= left - 1) {
-                IntVector some = IntVector.fromArray(HALF_INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
-                IntVector bits = some.lanewise(XOR, some.lanewise(ASHR, 31).lanewise(LSHR, 1));
-                ((DoubleVector) bits.reinterpretAsFloats().convertShape(F2D, DOUBLES, 0))
-                        .mul(scale)
-                        .add(offset)
-                        .blend(Double.NaN, kept.and(left & -left).eq(0).cast(DOUBLES))
-                        .intoArray(out, to + lane + stride * rank(left, among));
+                int from = first + LANES * Integer.numberOfTrailingZeros(left);
+                int at = to + lane + stride * rank(left, among);
+                orMissing(floatsAt(codes, from), kept, left & -left).intoArray(out, at);
+                orMissing(floatsAt(codes, from + HALF), more, left & -left).intoArray(out, at + HALF);
             }
         }
     }
 
     private static void widenDoubles(
-            Coding coding, int[] codes, int[] lows, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
-        double scale = coding.packing().scale();
-        double offset = coding.packing().offset();
+            int[] codes, int[] lows, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
         for (int lane = 0; lane < LANES; lane += HALF) {
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x + lane).convertShape(I2L, LONGS, 0);
+            LongVector kept = longsAt(words, x + lane);
             for (int left = slots, first = Sheet.index(x + lane, 0); left != 0; left &= left - 1) {
                 int from = first + LANES * Integer.numberOfTrailingZeros(left);
-                LongVector high = (LongVector) IntVector.fromArray(HALF_INTS, codes, from).convertShape(I2L, LONGS, 0);
-                LongVector low = (LongVector) IntVector.fromArray(HALF_INTS, lows, from).convertShape(I2L, LONGS, 0);
-                high.lanewise(LSHL, Integer.SIZE)
-                        .or(low.and(0xffffffffL))
+                LongVector high = longsAt(codes, from);
+                DoubleVector values = high.lanewise(LSHL, Integer.SIZE)
+                        .or(longsAt(lows, from).and(0xffffffffL))
                         .lanewise(XOR, LongVector.zero(LONGS).blend(Long.MAX_VALUE, high.lt(0)))
-                        .reinterpretAsDoubles()
-                        .mul(scale)
-                        .add(offset)
-                        .blend(Double.NaN, kept.and(left & -left).eq(0).cast(DOUBLES))
-                        .intoArray(out, to + lane + stride * rank(left, among));
+                        .reinterpretAsDoubles();
+                orMissing(values, kept, left & -left).intoArray(out, to + lane + stride * rank(left, among));
+            }
+        }
+    }
+
+    private static void unpack(double scale, double offset, int slots, int among, double[] out, int to, int stride) {
+        for (; slots != 0; slots &= slots - 1) {
+            for (int lane = 0, at = to + stride * rank(slots, among); lane < LANES; lane += HALF) {
+                DoubleVector.fromArray(DOUBLES, out, at + lane).mul(scale).add(offset).intoArray(out, at + lane);
             }
         }
     }
@@ -117,12 +117,14 @@ final class VectorRegisterLoops extends RegisterLoops {
     @Override
     public void copy(
             double[] in, int from, int[] offsets, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
-        for (int lane = 0; lane < LANES; lane += HALF) {
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x + lane).convertShape(I2L, LONGS, 0);
+        for (int lane = 0; lane < LANES; lane += WIDE) {
+            LongVector kept = longsAt(words, x + lane);
+            LongVector more = longsAt(words, x + lane + HALF);
             for (int left = slots; left != 0; left &= left - 1) {
-                DoubleVector.fromArray(DOUBLES, in, from + lane + offsets[Integer.numberOfTrailingZeros(left)])
-                        .blend(Double.NaN, kept.and(left & -left).eq(0).cast(DOUBLES))
-                        .intoArray(out, to + lane + stride * rank(left, among));
+                int start = from + lane + offsets[Integer.numberOfTrailingZeros(left)];
+                int at = to + lane + stride * rank(left, among);
+                orMissing(DoubleVector.fromArray(DOUBLES, in, start), kept, left & -left).intoArray(out, at);
+                orMissing(DoubleVector.fromArray(DOUBLES, in, start + HALF), more, left & -left).intoArray(out, at + HALF);
             }
         }
     }

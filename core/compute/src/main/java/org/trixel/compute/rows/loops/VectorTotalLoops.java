@@ -1,5 +1,16 @@
 package org.trixel.compute.rows.loops;
 
+import java.util.stream.IntStream;
+import static jdk.incubator.vector.VectorOperators.LT;
+import jdk.incubator.vector.VectorMask;
+
+import static org.trixel.compute.rows.loops.RegisterLoops.startOf;
+import static jdk.incubator.vector.VectorOperators.F2D;
+import static org.trixel.compute.rows.loops.Species.longsAt;
+import static org.trixel.compute.rows.loops.Species.doublesAt;
+import static org.trixel.compute.rows.loops.Species.flip;
+import static org.trixel.compute.rows.loops.Species.termsAt;
+import static org.trixel.compute.rows.loops.Species.addTo;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.I2D;
@@ -27,8 +38,11 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import org.trixel.piece.rows.Sheet;
 
-/** A cell that is not wanted adds zero, so every lane adds the magic numbers' bits as often, and those are taken off at once. */
+/** A cell that is not wanted adds zero, so every lane adds a magic number's bits as often, and those are taken off at once. */
 final class VectorTotalLoops extends TotalLoops {
+    /** Takes the even lanes first, and then the odd ones. */
+    private static final int[] UNZIPPED = IntStream.range(0, WIDE).map(lane -> lane % HALF * 2 + lane / HALF).toArray();
+
     @Override
     public void sumFloats(
             int[] codes, int[] words, int[] live, int[] sets, int setCount, FloatScale scale, int[] highs, int[] lows) {
@@ -53,7 +67,7 @@ final class VectorTotalLoops extends TotalLoops {
                             .blend(0, kept.and(left & -left).eq(0));
                     FloatVector numbers;
                     if (areBits) {
-                        numbers = some.lanewise(XOR, some.lanewise(ASHR, 31).lanewise(LSHR, 1)).reinterpretAsFloats();
+                        numbers = flip(some);
                     } else {
                         FloatVector multiples = (FloatVector) some.convert(I2F, 0);
                         numbers = multiples.fma(step, multiples.mul(rest));
@@ -73,145 +87,202 @@ final class VectorTotalLoops extends TotalLoops {
     public void sumPacked(
             int[] codes, int[] words, int[] live, int[] sets, int setCount, double scale, double offset, double lift, long bias, long[] sums) {
         LongVector biases = LongVector.broadcast(LONGS, bias);
-        for (int x = 0; x < COLUMNS; x += HALF) {
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x).convertShape(I2L, LONGS, 0);
-            for (int set = 0, first = Sheet.index(x, 0); set < setCount; set++) {
+        for (int x = 0; x < COLUMNS; x += WIDE) {
+            LongVector kept = longsAt(words, x);
+            LongVector keptToo = longsAt(words, x + HALF);
+            for (int set = 0, to = x, first = Sheet.index(x, 0); set < setCount; set++, to += COLUMNS) {
                 int left = live[x / LANES] & sets[set];
-                LongVector sum = LongVector.fromArray(LONGS, sums, set * COLUMNS + x).sub(bias * Integer.bitCount(left));
-                for (; left != 0; left &= left - 1) {
-                    IntVector some = IntVector.fromArray(HALF_INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
-                    sum = sum.add(((DoubleVector) some.convertShape(I2D, DOUBLES, 0))
-                            .mul(scale)
-                            .add(offset)
-                            .add(lift)
-                            .reinterpretAsLongs()
-                            .blend(biases, kept.and(left & -left).eq(0)));
+                if (left == 0) {
+                    continue;
                 }
-                sum.intoArray(sums, set * COLUMNS + x);
+                LongVector sum = LongVector.broadcast(LONGS, -bias * Integer.bitCount(left));
+                LongVector more = sum;
+                do {
+                    int from = first + LANES * Integer.numberOfTrailingZeros(left);
+                    sum = sum.add(doublesAt(codes, from).mul(scale).add(offset).add(lift).reinterpretAsLongs()
+                            .blend(biases, kept.and(left & -left).eq(0)));
+                    more = more.add(doublesAt(codes, from + HALF).mul(scale).add(offset).add(lift).reinterpretAsLongs()
+                            .blend(biases, keptToo.and(left & -left).eq(0)));
+                    left &= left - 1;
+                } while (left != 0);
+                sum.add(LongVector.fromArray(LONGS, sums, to)).intoArray(sums, to);
+                more.add(LongVector.fromArray(LONGS, sums, to + HALF)).intoArray(sums, to + HALF);
             }
         }
     }
 
-    /** Magnitudes are compared by their high halves, as ints, since AVX2 has no maximum of longs. */
+    @Override
+    public void sumFloatSquares(
+            int[] codes, int[] words, int[] live, int[] sets, int setCount, FloatScale scale, double magic, long[] highs, long[] lows) {
+        float step = scale.step();
+        float rest = scale.rest();
+        for (int x = 0; x < COLUMNS; x += HALF) {
+            IntVector kept = IntVector.fromArray(HALF_INTS, words, x);
+            for (int set = 0, to = x, first = Sheet.index(x, 0); set < setCount; set++, to += COLUMNS) {
+                int left = live[x / LANES] & sets[set];
+                if (left == 0) {
+                    continue;
+                }
+                DoubleVector high = DoubleVector.broadcast(DOUBLES, magic);
+                DoubleVector low = DoubleVector.broadcast(DOUBLES, magic * NEXT);
+                do {
+                    IntVector some = IntVector.fromArray(HALF_INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left))
+                            .blend(0, kept.and(left & -left).eq(0));
+                    FloatVector numbers;
+                    if (step == 0) {
+                        numbers = flip(some);
+                    } else {
+                        FloatVector multiples = (FloatVector) some.convert(I2F, 0);
+                        numbers = multiples.fma(multiples.broadcast(step), multiples.mul(rest));
+                    }
+                    DoubleVector values = (DoubleVector) numbers.convertShape(F2D, DOUBLES, 0);
+                    DoubleVector next = values.fma(values, high);
+                    low = low.add(values.fma(values, high.sub(next)));
+                    high = next;
+                    left &= left - 1;
+                } while (left != 0);
+                addTo(highs, to, high, magic);
+                addTo(lows, to, low, magic * NEXT);
+            }
+        }
+    }
+
+    @Override
+    public void boundCodes(int[] codes, int[] words, int[] live, int[] sets, int setCount, int[] least, int[] greatest) {
+        for (int x = 0; x < COLUMNS; x += WIDE) {
+            IntVector kept = IntVector.fromArray(INTS, words, x);
+            for (int set = 0, to = x, first = Sheet.index(x, 0); set < setCount; set++, to += COLUMNS) {
+                IntVector low = IntVector.fromArray(INTS, least, to);
+                IntVector high = IntVector.fromArray(INTS, greatest, to);
+                for (int left = live[x / LANES] & sets[set]; left != 0; left &= left - 1) {
+                    IntVector some = IntVector.fromArray(INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
+                    VectorMask<Integer> areIdle = kept.and(left & -left).eq(0);
+                    low = low.min(some.blend(Integer.MAX_VALUE, areIdle));
+                    high = high.max(some.blend(Integer.MIN_VALUE, areIdle));
+                }
+                low.intoArray(least, to);
+                high.intoArray(greatest, to);
+            }
+        }
+    }
+
+    /** It takes one from the bits of two vectors, and goes on with their high halves as one vector of ints. */
     @Override
     public void survey(double[] register, int[] entries, int[] words, int[] exponents) {
         IntVector greatest = IntVector.zero(INTS);
         IntVector least = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+        IntVector order = IntVector.fromArray(INTS, UNZIPPED, 0);
         for (int x = 0, first = 0; x < COLUMNS; x += LANES) {
             int slots = entries[x / LANES];
-            for (int lane = 0; lane < LANES; lane += HALF) {
-                LongVector found = LongVector.zero(LONGS);
+            for (int lane = 0; lane < LANES; lane += WIDE) {
+                IntVector found = IntVector.zero(INTS);
                 for (int left = slots, at = first + lane; left != 0; left &= left - 1, at += LANES) {
-                    LongVector magnitudes = DoubleVector.fromArray(DOUBLES, register, at).reinterpretAsLongs().and(Long.MAX_VALUE);
-                    // NaN becomes negative.
-                    LongVector raised = magnitudes.add(1L << 52);
-                    found = found.or(LongVector.zero(LONGS).blend(left & -left, raised.compare(GT, 0)));
-                    greatest = greatest.max(raised.reinterpretAsInts());
-                    least = least.min(magnitudes.sub(1).and(Long.MAX_VALUE).reinterpretAsInts());
+                    LongVector some = DoubleVector.fromArray(DOUBLES, register, at).reinterpretAsLongs().sub(1);
+                    LongVector more = DoubleVector.fromArray(DOUBLES, register, at + HALF).reinterpretAsLongs().sub(1);
+                    IntVector magnitudes = some.lanewise(LSHR, Integer.SIZE)
+                            .or(more.and(-1L << Integer.SIZE))
+                            .reinterpretAsInts()
+                            .and(Integer.MAX_VALUE);
+                    // Zero is now the greatest magnitude of all, and NaN still has the greatest exponent.
+                    least = least.min(magnitudes);
+                    // Zero becomes negative here, and so does NaN.
+                    greatest = greatest.max(magnitudes.add(1 << 20));
+                    found = found.or(IntVector.zero(INTS).blend(left & -left, magnitudes.add(1).compare(LT, 0x7ff00001)));
                 }
-                ((IntVector) found.convertShape(L2I, HALF_INTS, 0)).intoArray(words, x + lane);
+                order.selectFrom(found).intoArray(words, x + lane);
             }
             first += LANES * Integer.bitCount(slots);
         }
-        IntVector highs = greatest.reinterpretAsLongs().lanewise(LSHR, 52).reinterpretAsInts();
-        IntVector lows = least.reinterpretAsLongs().lanewise(LSHR, 52).or(0x7ffL << 32).reinterpretAsInts();
-        exponents[0] = Math.max(0, highs.reduceLanes(MAX) - 1);
-        exponents[1] = lows.reduceLanes(MIN);
+        exponents[0] = greatest.reduceLanes(MAX) >>> 20;
+        exponents[1] = least.reduceLanes(MIN) >>> 20;
     }
 
+    /** Each limb's terms are added to its magic number, and what an addition rounds off goes to the next limb. */
     @Override
-    public void sum(double[] register, int[] entries, int[] words, int[] sets, int setCount, double magic, long[][] limbs) {
-        long[] highs = limbs[0];
-        long[] lows = limbs[1];
-        DoubleVector highMagic = DoubleVector.broadcast(DOUBLES, magic);
-        DoubleVector lowMagic = highMagic.mul(NEXT);
-        long highBias = Double.doubleToRawLongBits(magic);
-        long lowBias = Double.doubleToRawLongBits(magic * NEXT);
-        for (int x = 0, first = 0; x < COLUMNS; x += HALF) {
+    public void sum(double[] register, int[] entries, int[] sets, int setCount, double magic, long[][] limbs) {
+        for (int x = 0; x < COLUMNS; x += WIDE) {
             int slots = entries[x / LANES];
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x).convertShape(I2L, LONGS, 0);
-            for (int set = 0, to = x; set < setCount; set++, to += COLUMNS) {
+            for (int set = 0, to = x, first = startOf(entries, x); set < setCount; set++, to += COLUMNS) {
                 int left = slots & sets[set];
                 if (left == 0) {
                     continue;
                 }
-                LongVector high = LongVector.fromArray(LONGS, highs, to).sub(highBias * Integer.bitCount(left));
-                LongVector low = LongVector.fromArray(LONGS, lows, to).sub(lowBias * Integer.bitCount(left));
+                DoubleVector high = DoubleVector.broadcast(DOUBLES, magic);
+                DoubleVector low = DoubleVector.broadcast(DOUBLES, magic * NEXT);
+                DoubleVector highToo = high;
+                DoubleVector lowToo = low;
                 do {
-                    DoubleVector values = DoubleVector.fromArray(DOUBLES, register, first + LANES * rank(left, slots) + (x & LANES - 1))
-                            .blend(0, kept.and(left & -left).eq(0).cast(DOUBLES));
-                    DoubleVector rounded = values.add(highMagic);
-                    high = high.add(rounded.reinterpretAsLongs());
-                    low = low.add(values.sub(rounded.sub(highMagic)).add(lowMagic).reinterpretAsLongs());
+                    int at = first + LANES * rank(left, slots);
+                    DoubleVector terms = termsAt(register, at);
+                    DoubleVector next = high.add(terms);
+                    low = low.add(terms.sub(next.sub(high)));
+                    high = next;
+                    terms = termsAt(register, at + HALF);
+                    next = highToo.add(terms);
+                    lowToo = lowToo.add(terms.sub(next.sub(highToo)));
+                    highToo = next;
                     left &= left - 1;
                 } while (left != 0);
-                high.intoArray(highs, to);
-                low.intoArray(lows, to);
+                addTo(limbs[0], to, high, magic);
+                addTo(limbs[0], to + HALF, highToo, magic);
+                addTo(limbs[1], to, low, magic * NEXT);
+                addTo(limbs[1], to + HALF, lowToo, magic * NEXT);
             }
-            first += (x + HALF & LANES - 1) == 0 ? LANES * Integer.bitCount(slots) : 0;
         }
     }
 
     @Override
-    public void sumSquares(double[] register, int[] entries, int[] words, int[] sets, int setCount, double magic, long[][] limbs) {
-        sumThree(register, entries, words, sets, setCount, magic, false, limbs[0], limbs[1], limbs[2]);
-        sumThree(register, entries, words, sets, setCount, magic * NEXT, true, limbs[1], limbs[2], limbs[3]);
-    }
-
-    /** Adds the rounded squares, or else what those lack. */
-    private static void sumThree(
-            double[] register, int[] entries, int[] words, int[] sets, int setCount, double magic, boolean addsErrors, long[] highs, long[] middles, long[] lows) {
-        DoubleVector highMagic = DoubleVector.broadcast(DOUBLES, magic);
-        DoubleVector middleMagic = highMagic.mul(NEXT);
-        DoubleVector lowMagic = middleMagic.mul(NEXT);
-        for (int x = 0, first = 0; x < COLUMNS; x += HALF) {
+    public void sumSquares(double[] register, int[] entries, int[] sets, int setCount, double magic, long[][] limbs) {
+        for (int x = 0; x < COLUMNS; x += HALF) {
             int slots = entries[x / LANES];
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x).convertShape(I2L, LONGS, 0);
-            for (int set = 0, to = x; set < setCount; set++, to += COLUMNS) {
+            for (int set = 0, to = x, first = startOf(entries, x); set < setCount; set++, to += COLUMNS) {
                 int left = slots & sets[set];
-                long bias = Double.doubleToRawLongBits(magic) * Integer.bitCount(left);
-                long drop = ((long) Limbs.BITS << 52) * Integer.bitCount(left);
-                LongVector high = LongVector.fromArray(LONGS, highs, to).sub(bias);
-                LongVector middle = LongVector.fromArray(LONGS, middles, to).sub(bias - drop);
-                LongVector low = LongVector.fromArray(LONGS, lows, to).sub(bias - 2 * drop);
-                for (; left != 0; left &= left - 1) {
-                    DoubleVector values = DoubleVector.fromArray(DOUBLES, register, first + LANES * rank(left, slots) + (x & LANES - 1))
-                            .blend(0, kept.and(left & -left).eq(0).cast(DOUBLES));
-                    DoubleVector terms = values.mul(values);
-                    terms = addsErrors ? values.fma(values, terms.neg()) : terms;
-                    DoubleVector rounded = terms.add(highMagic);
-                    high = high.add(rounded.reinterpretAsLongs());
-                    terms = terms.sub(rounded.sub(highMagic));
-                    rounded = terms.add(middleMagic);
-                    middle = middle.add(rounded.reinterpretAsLongs());
-                    low = low.add(terms.sub(rounded.sub(middleMagic)).add(lowMagic).reinterpretAsLongs());
+                if (left == 0) {
+                    continue;
                 }
-                high.intoArray(highs, to);
-                middle.intoArray(middles, to);
-                low.intoArray(lows, to);
+                DoubleVector top = DoubleVector.broadcast(DOUBLES, magic);
+                DoubleVector high = top.mul(NEXT);
+                DoubleVector low = high.mul(NEXT);
+                DoubleVector bottom = low.mul(NEXT);
+                do {
+                    DoubleVector values = termsAt(register, first + LANES * rank(left, slots));
+                    DoubleVector squares = values.mul(values);
+                    DoubleVector errors = values.fma(values, squares.neg());
+                    DoubleVector next = top.add(squares);
+                    squares = squares.sub(next.sub(top));
+                    top = next;
+                    next = high.add(squares);
+                    squares = squares.sub(next.sub(high));
+                    high = next.add(errors);
+                    errors = errors.sub(high.sub(next));
+                    next = low.add(squares);
+                    low = next.add(errors);
+                    bottom = bottom.add(errors.sub(low.sub(next)));
+                    left &= left - 1;
+                } while (left != 0);
+                addTo(limbs[0], to, top, magic);
+                addTo(limbs[1], to, high, magic * NEXT);
+                addTo(limbs[2], to, low, magic * NEXT * NEXT);
+                addTo(limbs[3], to, bottom, magic * NEXT * NEXT * NEXT);
             }
-            first += (x + HALF & LANES - 1) == 0 ? LANES * Integer.bitCount(slots) : 0;
         }
     }
 
     @Override
-    public void bound(double[] register, int[] entries, int[] words, int[] sets, int setCount, double[] least, double[] greatest) {
-        for (int x = 0, first = 0; x < COLUMNS; x += HALF) {
+    public void bound(double[] register, int[] entries, int[] sets, int setCount, double[] least, double[] greatest) {
+        for (int x = 0; x < COLUMNS; x += HALF) {
             int slots = entries[x / LANES];
-            LongVector kept = (LongVector) IntVector.fromArray(HALF_INTS, words, x).convertShape(I2L, LONGS, 0);
-            for (int set = 0, to = x; set < setCount; set++, to += COLUMNS) {
+            for (int set = 0, to = x, first = startOf(entries, x); set < setCount; set++, to += COLUMNS) {
                 DoubleVector low = DoubleVector.fromArray(DOUBLES, least, to);
                 DoubleVector high = DoubleVector.fromArray(DOUBLES, greatest, to);
                 for (int left = slots & sets[set]; left != 0; left &= left - 1) {
-                    DoubleVector values = DoubleVector.fromArray(DOUBLES, register, first + LANES * rank(left, slots) + (x & LANES - 1))
-                            .blend(Double.NaN, kept.and(left & -left).eq(0).cast(DOUBLES));
+                    DoubleVector values = DoubleVector.fromArray(DOUBLES, register, first + LANES * rank(left, slots));
                     low = low.blend(values, values.lt(low));
                     high = high.blend(values, high.lt(values));
                 }
                 low.intoArray(least, to);
                 high.intoArray(greatest, to);
             }
-            first += (x + HALF & LANES - 1) == 0 ? LANES * Integer.bitCount(slots) : 0;
         }
     }
 }

@@ -107,4 +107,30 @@ final class VectorWordLoops extends WordLoops {
             first += LANES * Integer.bitCount(slots);
         }
     }
+
+    @Override
+    public void share(int[] some, int[] others, int[] out, int to) {
+        for (int x = 0; x < COLUMNS; x += WIDE) {
+            IntVector.fromArray(INTS, some, x).and(IntVector.fromArray(INTS, others, x)).intoArray(out, to + x);
+        }
+    }
+
+    @Override
+    public void pick(int[] in, int start, int[] places, int from, int to, int[] words) {
+        for (int first = from, end; first < to; first = end) {
+            int x = first & -WIDE;
+            end = Math.min(to, x + WIDE);
+            int least = places[first];
+            if (places[end - 1] - least >= WIDE) {
+                super.pick(in, start, places, first, end, words);
+                continue;
+            }
+            IntVector picked = IntVector.fromArray(INTS, places, x)
+                    .sub(least)
+                    .selectFrom(IntVector.fromArray(INTS, in, start + (least & COLUMNS - 1)));
+            IntVector.fromArray(INTS, words, x)
+                    .blend(picked, VectorMask.fromLong(INTS, (1L << end - x) - (1L << first - x)))
+                    .intoArray(words, x);
+        }
+    }
 }

@@ -1,5 +1,7 @@
 package org.trixel.compute.rows.loops;
 
+import java.util.stream.IntStream;
+
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.rows.Sheet.LANES;
 
@@ -35,6 +37,23 @@ public class WordLoops {
                 any |= words[x] = some[x] & others[x];
             }
             live[strip] = any;
+        }
+    }
+
+    /** Writes what two sets of words share. */
+    public void share(int[] some, int[] others, int[] out, int to) {
+        for (int x = 0; x < COLUMNS; x++) {
+            out[to + x] = some[x] & others[x];
+        }
+    }
+
+    /**
+     * Sets a range of words to those of a row at their places, which do not fall and count modulo 64. A strip more may
+     * be read.
+     */
+    public void pick(int[] in, int start, int[] places, int from, int to, int[] words) {
+        for (int x = from; x < to; x++) {
+            words[x] = in[start + (places[x] & COLUMNS - 1)];
         }
     }
 
@@ -78,12 +97,15 @@ public class WordLoops {
     private static Runnable warmUpTask(WordLoops loops) {
         int[] words = new int[2 * COLUMNS];
         int[] live = {0, 1, 0x1234, 0xff};
+        int[] places = IntStream.range(0, COLUMNS).map(x -> x < 40 ? x / 4 : 2 * x - 70).toArray();
         int[] found = new int[STRIPS];
         int[] codes = new Sheet(COLUMNS).codes();
         double[] register = new double[codes.length];
         return () -> {
             loops.fill(0x1234, 3, 1, words);
             loops.intersect(words, words, words, found);
+            loops.share(words, words, words, 0);
+            loops.pick(words, 0, places, 3, 50, words);
             loops.move(words, 0, 7, 2, words, COLUMNS, COLUMNS);
             loops.count(words, live, live, STRIPS, codes);
             loops.selectBetween(codes, live, -1, 0, 1, words);
