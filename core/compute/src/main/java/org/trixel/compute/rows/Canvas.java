@@ -2,24 +2,26 @@ package org.trixel.compute.rows;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.trixel.compute.stage.Block;
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.rows.Sheet.LANES;
 import java.util.List;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 import org.jspecify.annotations.Nullable;
 import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.job.join.Reduce;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import org.trixel.piece.rows.Slots;
 import org.trixel.compute.rows.loops.StencilLoops;
 
 /**
- * A ring of the partner's rows that one driving row looks into, as doubles. A row has all {@link StepMap levels}, {@link
- * #stride} apart, and a level has all {@link CanvasColumns}. Only entries that are not zero are written, and wiped again.
+ * A ring of the partner's rows that one driving row looks into, as doubles or as {@link LimbPlanes}. A row has all {@link
+ * StepMap levels}, {@link #stride} apart, and a level has all {@link CanvasColumns}. Only entries that are not zero are
+ * written, and wiped again.
  */
 final class Canvas {
     /** A stencil that needs a larger ring is left to the general path. */
     static final int MAX_CELLS = 1 << 14;
+
+    private static final int FULL = (1 << LANES) - 1;
 
     /** What a row knows of each of its strips. */
     static final class Row {
@@ -38,81 +40,106 @@ final class Canvas {
     }
 
     private final Partner partner;
-    private final PartnerLines lines;
-    private final double[] strip = new double[Slots.MAX * LANES];
+    private final PartnerReaders readers;
     private final List<Row> rows = new ArrayList<>();
 
-    /** The blocks of the pieces, for one row of blocks. */
-    private Partner.@Nullable Block[] blocks = {};
+    /** One strip of the canvas before it is split into limbs, and one of the partner with a strip to spare on each side. */
+    private final double[] whole = new double[Slots.MAX * LANES];
 
+    private final double[] share = new double[(Slots.MAX + 2) * LANES];
+
+    /** By piece: its block, in one row of blocks, and a bit for each of that block's strips that any piece has. */
+    private Partner.Block[] blocks = {};
+
+    private int[] stripsOfBlock = {};
     private int blockRow;
-    private CanvasColumns columns = new CanvasColumns(List.of(), 0, 0);
+    private CanvasColumns.Piece[] pieces = {};
     private int[] numbers = {};
     private int layer;
     private int depth;
+    private boolean addsUp;
 
-    /** With NaN for missing. */
+    final LimbPlanes limbs = new LimbPlanes();
+    boolean hasLimbs;
+
+    /** Unless it has limbs. NaN is missing. */
     double[] values = {};
 
     int levels;
+    int strips;
     int stride;
 
-    /** Of all that has been loaded since {@link #enter}. */
-    ValueSpan span = ValueSpan.EMPTY;
-
-    Canvas(Partner partner, PartnerLines lines) {
+    Canvas(Partner partner, PartnerReaders readers) {
         this.partner = partner;
-        this.lines = lines;
+        this.readers = readers;
         partner.onLeaving(() -> Arrays.fill(blocks, null));
     }
 
-    void enter(Stencil stencil, StepMap steps, int nextLayer) {
-        columns = stencil.columns();
+    /** @param reduce how the values will be reduced, if at all */
+    void enter(Stencil stencil, StepMap steps, int nextLayer, @Nullable Reduce reduce) {
+        enter(stencil.columns());
         depth = stencil.depth();
         numbers = steps.numbers;
         levels = steps.levels;
         layer = nextLayer;
-        span = ValueSpan.EMPTY;
         blockRow = -1;
-        blocks = blocks.length < columns.pieces().size() ? new Partner.Block[columns.pieces().size()] : blocks;
-        // An odd number of cache lines spreads the levels over the cache, and leaves room for a prefix sum's last.
-        stride = columns.width() + LANES / 2;
-        values = withRoom(values, size());
+        int size = depth * rowSize() + LANES;
+        hasLimbs = reduce != null && reduce != Reduce.MIN && reduce != Reduce.MAX && tryLimbs(stencil, steps, reduce, size);
+        addsUp = hasLimbs && stencil.needsPrefixes();
+        values = Scratch.withRoom(values, hasLimbs ? 0 : size);
         for (int i = 0; i < depth; i++) {
             if (i == rows.size()) {
                 rows.add(new Row());
             }
             Row row = rows.get(i);
-            if (row.live.length < columns.strips()) {
-                row.live = new int[columns.strips()];
-                row.gaps = new int[row.live.length];
-                row.covered = new int[row.live.length];
-            }
+            row.live = Scratch.withRoom(row.live, strips);
+            row.gaps = Scratch.withRoom(row.gaps, strips);
+            row.covered = Scratch.withRoom(row.covered, strips);
             row.number = -1;
             row.start = i * rowSize();
             Arrays.fill(row.live, levels);
+            Arrays.fill(row.gaps, levels);
         }
+    }
+
+    private void enter(CanvasColumns columns) {
+        pieces = columns.pieces().toArray(CanvasColumns.Piece[]::new);
+        strips = columns.strips();
+        // An odd number of strips spreads the levels over the cache, and one more has a prefix sum's last.
+        stride = (strips + 1 | 1) * LANES;
+        blocks = new Partner.Block[pieces.length];
+        stripsOfBlock = new int[pieces.length];
+        for (int first = 0, end; first < pieces.length; first = end) {
+            int found = 0;
+            for (end = first; end < pieces.length && pieces[end].column() >> 6 == pieces[first].column() >> 6; end++) {
+                found |= 1 << (pieces[end].column() / LANES & STRIPS - 1);
+            }
+            Arrays.fill(stripsOfBlock, first, end, found);
+        }
+    }
+
+    /** Opens all the patches that the stencil may look into, for the bounds of their values. */
+    private boolean tryLimbs(Stencil stencil, StepMap steps, Reduce reduce, int size) {
+        ValueSpan span = ValueSpan.EMPTY;
+        boolean mayHaveMissing = false;
+        for (int row = stencil.firstPartnerRow() & -ROWS; row < stencil.endPartnerRow(); row += ROWS) {
+            findBlocks(row);
+            for (int i = 0; i < pieces.length; i++) {
+                mayHaveMissing |= pieces[i].column() < 0;
+                for (Partner.Share each : pieces[i].column() < 0 ? List.<Partner.Share>of() : blocks[i].shares()) {
+                    PartnerReaders.Reader reader = readers.of(partner, each.held(), layer);
+                    span = span.with(reader.span);
+                    mayHaveMissing |= reader.mayHaveMissing();
+                }
+            }
+        }
+        int times = Arrays.stream(steps.levelsOfStep).map(Integer::bitCount).max().orElseThrow();
+        return limbs.tryToEnter(
+                reduce == Reduce.COUNT ? ValueSpan.EMPTY : span, stencil.maxTerms() * Math.max(1, times), mayHaveMissing, size);
     }
 
     int rowSize() {
         return stride * (Slots.MAX - Integer.numberOfLeadingZeros(levels));
-    }
-
-    /** Of a plane, with room for a vector that starts at its last place. */
-    int size() {
-        return depth * rowSize() + LANES;
-    }
-
-    int strips() {
-        return columns.strips();
-    }
-
-    static double[] withRoom(double[] array, int length) {
-        if (array.length >= length) {
-            return array;
-        }
-        MemoryAccount.current().add(MemoryUse.FORMULAS, (long) Double.BYTES * (length - array.length));
-        return new double[length];
     }
 
     /** Loads one of the partner's rows, unless the ring has it. */
@@ -125,75 +152,87 @@ final class Canvas {
         return row;
     }
 
+    private void findBlocks(int row) {
+        for (int i = 0; blockRow != row / ROWS && i < pieces.length; i++) {
+            if (pieces[i].column() >= 0) {
+                blocks[i] = partner.block(partner.blockOf(row, pieces[i].column()), numbers);
+            }
+        }
+        blockRow = row / ROWS;
+    }
+
     private void load(Row row) {
-        StencilLoops loops = StencilLoops.best();
-        for (int each = 0; each < columns.strips(); each++) {
-            if (row.live[each] != 0) {
-                loops.fill(0, row.live[each], values, row.start + each * LANES, stride);
+        findBlocks(row.number);
+        int anyLive = 0;
+        int anyGaps = 0;
+        for (int first = 0, end, strip = 0; strip < strips; strip++, first = end) {
+            int stale = addsUp ? levels : row.live[strip];
+            int staleGaps = addsUp ? levels : row.gaps[strip];
+            row.live[strip] = row.gaps[strip] = row.covered[strip] = 0;
+            int to = row.start + strip * LANES;
+            for (end = first; end < pieces.length && pieces[end].strip() == strip; end++) {
+                load(row, end, hasLimbs ? whole : values, hasLimbs ? 0 : to, hasLimbs ? LANES : stride);
             }
-            row.live[each] = row.gaps[each] = row.covered[each] = 0;
-        }
-        if (blockRow != row.number / ROWS) {
-            blockRow = row.number / ROWS;
-            Arrays.fill(blocks, null);
-        }
-        for (int i = 0; i < columns.pieces().size(); i++) {
-            CanvasColumns.Piece piece = columns.pieces().get(i);
-            int lanes = (1 << piece.count()) - 1;
-            if (piece.column() < 0) {
-                loops.fill(Double.NaN, levels, values, row.start + piece.offset(), stride);
-                mark(row, piece, levels, levels);
-            } else {
-                Partner.Block block = blockOf(i, row.number, piece.column());
-                for (int each = 0; each < block.shares().size(); each++) {
-                    load(row, piece, block.shares().get(each), lanes);
-                }
-                lanes &= (int) (block.complete()[row.number % ROWS] >>> piece.column());
+            if (hasLimbs) {
+                limbs.paint(whole, row.live[strip], stale, row.gaps[strip], staleGaps, to, stride);
+            } else if ((stale & ~row.live[strip]) != 0) {
+                StencilLoops.best().fill(0, stale & ~row.live[strip], values, to, stride);
             }
-            int spread = lanes << piece.offset() % LANES;
-            row.covered[piece.offset() / LANES] |= spread & 0xffff;
-            row.covered[(piece.offset() + piece.count() - 1) / LANES] |= spread >>> LANES;
+            anyLive |= row.live[strip];
+            anyGaps |= row.gaps[strip];
+        }
+        if (addsUp) {
+            limbs.addUp(anyLive, anyGaps, row.start, strips * LANES, stride);
         }
     }
 
-    private Partner.Block blockOf(int piece, int row, int column) {
-        Partner.Block block = blocks[piece];
-        if (block == null) {
-            block = blocks[piece] = partner.block(partner.blockOf(row, column), numbers);
-        }
-        return block;
-    }
-
-    private void load(Row row, CanvasColumns.Piece piece, Partner.Share share, int lanes) {
-        int x = piece.column() % COLUMNS;
-        int cells = (int) (share.held().patch.rowMask(row.number % ROWS) >>> x) & lanes;
-        if (cells == 0) {
+    private void load(Row row, int number, double[] out, int to, int outStride) {
+        CanvasColumns.Piece piece = pieces[number];
+        if (piece.column() < 0) {
+            StencilLoops.best().fill(Double.NaN, levels, share, LANES, LANES);
+            merge(row, piece, piece.lanes(), levels, out, to, outStride);
+            row.gaps[piece.strip()] = levels;
+            row.covered[piece.strip()] |= piece.lanes();
             return;
         }
-        DecodedLine line = lines.lineOf(partner, share.held(), layer, row.number % ROWS);
-        span = span.with(line.span);
-        Slots slots = share.held().slots;
-        int first = (row.number & slots.fold() - 1) * slots.steps();
-        int gaps = line.gaps[x / LANES] & share.steps() << first;
-        int written = line.live[x / LANES] & share.steps() << first | gaps;
-        int shift = share.shift() - first;
-        int to = row.start + piece.offset() + shift * stride;
-        mark(row, piece, Integer.rotateLeft(written, shift), Integer.rotateLeft(gaps, shift));
-        if (cells == 0xffff) {
-            line.widen(line.valid, x, written, -1, values, to, stride);
-        } else if (written != 0) {
-            line.widen(line.valid, x, written, -1, strip, 0, LANES);
-            StencilLoops.best().blend(strip, cells, written, values, to, stride);
+        int inBlock = row.number % ROWS;
+        int x = piece.column() % COLUMNS;
+        row.covered[piece.strip()] |= lanesOf(piece, blocks[number].complete()[inBlock]);
+        List<Partner.Share> shares = blocks[number].shares();
+        for (int i = 0; i < shares.size(); i++) {
+            Partner.Share each = shares.get(i);
+            Partner.Held held = each.held();
+            int cells = lanesOf(piece, held.rows[inBlock]);
+            if (cells == 0) {
+                continue;
+            }
+            PartnerReaders.Reader reader = readers.of(partner, held, layer);
+            DecodedLine line = reader.lineOf(inBlock, stripsOfBlock[number], each.stepsOfPatch());
+            int first = held.firstSlotOf(inBlock);
+            int gaps = reader.gaps[x / LANES] & each.steps() << first;
+            int slots = line.live[x / LANES] & each.steps() << first | gaps;
+            int shift = each.shift() - first;
+            int[] words = gaps == 0 ? DecodedLine.ALL : line.valid;
+            row.gaps[piece.strip()] |= Integer.rotateLeft(gaps, shift);
+            if (cells == FULL && piece.shift() == 0) {
+                line.widen(words, x, slots, -1, out, to + shift * outStride, outStride);
+                row.live[piece.strip()] |= Integer.rotateLeft(slots, shift);
+            } else if (slots != 0) {
+                line.widen(words, x, slots, -1, share, LANES * (1 + shift) - piece.shift(), LANES);
+                merge(row, piece, cells, Integer.rotateLeft(slots, shift), out, to, outStride);
+            }
         }
     }
 
-    private static void mark(Row row, CanvasColumns.Piece piece, int live, int gaps) {
-        int first = piece.offset() / LANES;
-        int last = (piece.offset() + piece.count() - 1) / LANES;
-        row.live[first] |= live;
-        row.live[last] |= live;
-        row.gaps[first] |= gaps;
-        row.gaps[last] |= gaps;
+    /** Those of a piece's lanes that a row bitmap of its block has. */
+    private static int lanesOf(CanvasColumns.Piece piece, long cells) {
+        return Integer.rotateRight((char) (cells >>> piece.column()), piece.shift()) & piece.lanes();
+    }
+
+    /** Brings some lanes of the partner's strip into the canvas's. Levels that are new to that are zero elsewhere. */
+    private void merge(Row row, CanvasColumns.Piece piece, int lanes, int written, double[] out, int to, int outStride) {
+        StencilLoops.best().blend(share, LANES, lanes, written, row.live[piece.strip()], out, to, outStride);
+        row.live[piece.strip()] |= written;
     }
 
     /** Whether the tile has a row's columns from one up to another. */

@@ -8,26 +8,32 @@ import org.trixel.model.dataset.RectilinearGrid;
 /**
  * Which of a partner's columns a {@link Canvas} holds, and where.
  *
+ * @param pieces in the order of the canvas's strips, of which each has at least one
  * @param origin if the columns run on without a gap: the first, which may be negative or past the last
- * @param width a multiple of a strip's
  */
-record CanvasColumns(List<Piece> pieces, int origin, int width) {
-    /** Up to 16 columns from the start of one of the partner's strips, or columns beyond its grid if that is negative. */
-    record Piece(int column, int count, int offset) {}
+record CanvasColumns(List<Piece> pieces, int origin) {
+    /**
+     * The share that one of the partner's strips has in one of the canvas's.
+     *
+     * @param column the first of the partner's strip, or negative for columns beyond its grid
+     * @param lanes a bit for each of the canvas strip's columns that it fills
+     * @param shift how much farther along they are in the partner's strip
+     */
+    record Piece(int strip, int column, int lanes, int shift) {}
 
     /** At least the columns from one up to another. Those beyond the grid's edge count on round it, or else are missing. */
     static CanvasColumns between(RectilinearGrid grid, int from, int to, boolean wraps) {
-        int origin = from - ((wraps ? Math.floorMod(from, grid.columns()) : from) & LANES - 1);
+        int origin = from & -LANES;
         List<Piece> pieces = new ArrayList<>();
-        int next = origin;
-        while (next < to) {
+        for (int next = origin, count; next < to; next += count) {
             int column = wraps ? Math.floorMod(next, grid.columns()) : next;
+            int lane = next & LANES - 1;
             boolean isInside = column >= 0 && column < grid.columns();
-            int count = isInside ? Math.min(LANES, grid.columns() - column) : LANES;
-            pieces.add(new Piece(isInside ? column : -1, count, next - origin));
-            next += count;
+            count = isInside ? Math.min(LANES - Math.max(lane, column % LANES), grid.columns() - column) : LANES - lane;
+            pieces.add(new Piece(
+                    (next - origin) / LANES, isInside ? column & -LANES : -1, (1 << count) - 1 << lane, (column & LANES - 1) - lane));
         }
-        return new CanvasColumns(pieces, origin, next - origin + LANES - 1 & -LANES);
+        return new CanvasColumns(pieces, origin);
     }
 
     /** Only the strips that have some columns. Writes the place of each column, or keeps it negative. */
@@ -36,14 +42,14 @@ record CanvasColumns(List<Piece> pieces, int origin, int width) {
         for (int x = 0; x < columns.length; x++) {
             int first = columns[x] & -LANES;
             if (first >= 0 && (pieces.isEmpty() || pieces.getLast().column != first)) {
-                pieces.add(new Piece(first, Math.min(LANES, grid.columns() - first), pieces.size() * LANES));
+                pieces.add(new Piece(pieces.size(), first, (1 << Math.min(LANES, grid.columns() - first)) - 1, 0));
             }
-            places[x] = first < 0 ? -1 : pieces.getLast().offset + columns[x] - first;
+            places[x] = first < 0 ? -1 : pieces.getLast().strip * LANES + columns[x] - first;
         }
-        return new CanvasColumns(pieces, 0, Math.max(1, pieces.size()) * LANES);
+        return pieces.isEmpty() ? between(grid, 0, 1, true) : new CanvasColumns(pieces, 0);
     }
 
     int strips() {
-        return width / LANES;
+        return pieces.getLast().strip + 1;
     }
 }

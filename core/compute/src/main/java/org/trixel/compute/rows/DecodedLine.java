@@ -1,5 +1,7 @@
 package org.trixel.compute.rows;
 
+import java.util.stream.IntStream;
+
 import static org.trixel.piece.GridPatch.COLUMNS;
 import org.trixel.piece.rows.Coding;
 import static org.trixel.piece.rows.Sheet.LANES;
@@ -13,6 +15,9 @@ import org.trixel.piece.rows.Slots;
 final class DecodedLine {
     static final int BYTES = Integer.BYTES * (COLUMNS * Slots.MAX + COLUMNS);
 
+    /** Words that keep every cell. */
+    static final int[] ALL = IntStream.generate(() -> -1).limit(COLUMNS).toArray();
+
     private static final double[] ZEROS = new double[LANES];
     private static final int[] NO_OFFSETS = new int[Slots.MAX];
 
@@ -23,12 +28,6 @@ final class DecodedLine {
 
     /** For each strip, the slots that have codes. Valid cells are +0 at the others that were asked for. */
     final int[] live = new int[STRIPS];
-
-    /** Only in a copy: for each strip, the slots at which a cell of the patch is missing. */
-    final int[] gaps = new int[STRIPS];
-
-    /** Likewise, of all the patch's values. */
-    ValueSpan span = ValueSpan.EMPTY;
 
     List<Coding> codings = List.of();
 
@@ -50,25 +49,5 @@ final class DecodedLine {
 
     static void widenZeros(int[] words, int x, int slots, int among, double[] out, int to, int stride) {
         RegisterLoops.best().copy(ZEROS, 0, NO_OFFSETS, words, x, slots, among, out, to, stride);
-    }
-
-    void copyFrom(DecodedLine other) {
-        codings = other.codings;
-        System.arraycopy(other.valid, 0, valid, 0, COLUMNS);
-        boolean hasLows = false;
-        for (int i = 0; i < codings.size(); i++) {
-            hasLows |= codings.get(i).kind() == Coding.Kind.DOUBLE;
-        }
-        for (int strip = 0; strip < STRIPS; strip++) {
-            live[strip] = other.live[strip];
-            if (live[strip] != 0) {
-                int from = Sheet.index(strip * LANES, Integer.numberOfTrailingZeros(live[strip]));
-                int length = Sheet.index(strip * LANES, Slots.MAX - Integer.numberOfLeadingZeros(live[strip])) - from;
-                System.arraycopy(other.sheet.codes(), from, sheet.codes(), from, length);
-                if (hasLows) {
-                    System.arraycopy(other.sheet.lows(), from, sheet.lows(), from, length);
-                }
-            }
-        }
     }
 }

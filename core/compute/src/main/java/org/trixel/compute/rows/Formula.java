@@ -101,7 +101,7 @@ final class Formula {
                     leaves.operandOf((Expression.Value) term.getLast())));
         }
         masked = expressions.stream()
-                .map(each -> values.stream().anyMatch(each::isMissingWith) ? null : Canvas.withRoom(new double[0], ExpressionProgram.LENGTH))
+                .map(each -> values.stream().anyMatch(each::isMissingWith) ? null : Scratch.withRoom(new double[0], ExpressionProgram.LENGTH))
                 .toArray(double[][]::new);
         restValues = new double[expressions.size()][ROWS];
         Arrays.fill(restLatitudes, Double.NaN);

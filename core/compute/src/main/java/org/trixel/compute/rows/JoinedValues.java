@@ -9,31 +9,24 @@ import org.trixel.piece.rows.Slots;
 
 /** The {@link Operand} of a join's value, by any match. Entries whose partners are all +0 are not worked out. */
 final class JoinedValues implements Operand {
-    private static final int[] ALL = IntStream.generate(() -> -1).limit(COLUMNS).toArray();
-    private static final int[] OFFSETS = IntStream.range(0, Slots.MAX).map(slot -> slot * Stencil.STRIDE).toArray();
-
     private final Walk walk;
     private final int join;
     private final Partner partner;
     private final Canvas canvas;
     private final PartnerReducer reducer;
-    private final double[] values = Canvas.withRoom(new double[0], Slots.MAX * Stencil.STRIDE);
     private final int[] live = new int[STRIPS];
     private final int[] gaps = new int[STRIPS];
-
-    /** The live slots whose values have been worked out. A formula may need far fewer than are live. */
-    private final int[] known = new int[STRIPS];
 
     private final int[] steps = new int[STRIPS];
     private int layer;
     private boolean isEntered;
     private long stamp;
 
-    JoinedValues(Walk walk, int join, Partner partner, PartnerLines lines) {
+    JoinedValues(Walk walk, int join, Partner partner, PartnerReaders readers) {
         this.walk = walk;
         this.join = join;
         this.partner = partner;
-        canvas = new Canvas(partner, lines);
+        canvas = new Canvas(partner, readers);
         reducer = new PartnerReducer(canvas, partner.join.match());
     }
 
@@ -50,19 +43,19 @@ final class JoinedValues implements Operand {
 
     @Override
     public int[] valid() {
-        return ALL;
+        return DecodedLine.ALL;
     }
 
     @Override
     public int[] live() {
         moveToLine();
-        return live;
+        return walk.line.fold > 1 ? walk.line.live : live;
     }
 
     @Override
     public int[] gaps() {
         moveToLine();
-        return gaps;
+        return walk.line.fold > 1 ? walk.line.live : gaps;
     }
 
     private Stencil stencil() {
@@ -76,22 +69,12 @@ final class JoinedValues implements Operand {
         }
         stamp = line.stamp;
         if (!isEntered) {
-            canvas.enter(stencil(), walk.pass.partnerSteps.get(join), layer);
-            reducer.enter(stencil(), walk.pass.partnerSteps.get(join));
+            reducer.enter(stencil(), walk.pass.partnerSteps.get(join), layer);
             isEntered = true;
         }
-        for (int strip = 0; strip < STRIPS; strip++) {
-            live[strip] = gaps[strip] = known[strip] = 0;
-        }
-        int any = line.live[0] | line.live[1] | line.live[2] | line.live[3];
-        for (int row = line.firstRow(); row < line.firstRow() + line.fold; row++) {
-            if ((any & line.slotsOf(row)) != 0) {
-                survey(row);
-                // The ring will have moved on by the time that the next row is surveyed.
-                if (line.fold > 1) {
-                    reduce(row, live);
-                }
-            }
+        // The ring has no room for all rows of a folded line, so those are surveyed only as they are written.
+        if (line.fold == 1) {
+            survey(line.number);
         }
     }
 
@@ -118,42 +101,41 @@ final class JoinedValues implements Operand {
                 some = some == 0 ? 0 : -1;
                 holes = holes == 0 ? map.unmatched : -1;
             }
-            gaps[strip] |= holes << shift & asked;
-            live[strip] |= (reducer.keepsZeros() ? some | holes : -1) << shift & asked;
-        }
-    }
-
-    private void reduce(int row, int[] entries) {
-        int shift = walk.line.shiftOf(row);
-        int any = 0;
-        int holes = 0;
-        for (int strip = 0; strip < STRIPS; strip++) {
-            int slots = entries[strip] & live[strip] & ~known[strip] & walk.line.slotsOf(row);
-            known[strip] |= slots;
-            steps[strip] = slots >>> shift;
-            any |= slots;
-            holes |= slots & gaps[strip];
-        }
-        if (any != 0) {
-            reducer.reduce(row, steps, holes != 0, values, shift * Stencil.STRIDE);
+            gaps[strip] = holes << shift & asked;
+            live[strip] = (reducer.keepsZeros() ? some | holes : -1) << shift & asked;
         }
     }
 
     @Override
     public void write(int[] entries, double[] register) {
         moveToLine();
-        reduce(walk.line.firstRow(), entries);
-        RegisterLoops loops = RegisterLoops.best();
-        int[] keep = walk.line.keep;
+        Line line = walk.line;
+        int any = entries[0] | entries[1] | entries[2] | entries[3];
+        for (int row = line.firstRow(); row < line.firstRow() + line.fold; row++) {
+            if ((any & line.slotsOf(row)) != 0) {
+                if (line.fold > 1) {
+                    survey(row);
+                }
+                write(row, entries, register);
+            }
+        }
+    }
+
+    private void write(int row, int[] entries, double[] register) {
+        Line line = walk.line;
+        int any = 0;
+        int holes = 0;
         for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
-            int slots = entries[strip];
-            int x = strip * LANES;
-            if ((slots & live[strip]) != 0) {
-                loops.copy(values, x, OFFSETS, keep, x, slots & live[strip], slots, register, to, LANES);
-            }
+            int slots = entries[strip] & line.slotsOf(row);
+            steps[strip] = (slots & live[strip]) >>> line.shiftOf(row);
+            any |= steps[strip];
+            holes |= slots & gaps[strip];
             if ((slots & ~live[strip]) != 0) {
-                DecodedLine.widenZeros(keep, x, slots & ~live[strip], slots, register, to, LANES);
+                DecodedLine.widenZeros(line.keep, strip * LANES, slots & ~live[strip], entries[strip], register, to, LANES);
             }
+        }
+        if (any != 0) {
+            reducer.write(row, steps, holes != 0, line.keep, line.shiftOf(row), entries, register);
         }
     }
 }

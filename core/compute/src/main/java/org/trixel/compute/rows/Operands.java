@@ -81,7 +81,7 @@ final class Operands {
                 stored.enter(patch, layer, walk.pass.steps);
                 return stored;
             }
-            joined = joined == null ? new JoinedValues(walk, join, partners.get(join), lines.get()) : joined;
+            joined = joined == null ? new JoinedValues(walk, join, partners.get(join), readers.get()) : joined;
             joined.enter(layer);
             return joined;
         }
@@ -90,8 +90,8 @@ final class Operands {
     private final Walk walk;
     private final List<Partner> partners;
     private final Map<Expression.Value, Choice> choices = new HashMap<>();
-    private @Nullable PartnerLines made;
-    private final Supplier<PartnerLines> lines = () -> made = made == null ? new PartnerLines() : made;
+    private @Nullable PartnerReaders made;
+    private final Supplier<PartnerReaders> readers = () -> made = made == null ? new PartnerReaders() : made;
 
     Operands(Walk walk, List<Partner> partners) {
         this.walk = walk;

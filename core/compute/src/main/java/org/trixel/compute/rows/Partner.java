@@ -35,17 +35,30 @@ final class Partner {
     static final class Held {
         final GridPatch patch;
         final Slots slots;
+        final long[] rows;
+
+        /** The logarithm of the rows in a line, and a word with the first slot of each. */
+        final int foldBits;
+
+        final int eachRow;
         private final int[] numbers;
 
         private Held(GridPatch patch, int[] numbers) {
             this.patch = patch;
             this.slots = patch.slots();
             this.numbers = numbers;
+            rows = patch.rowMasks();
+            foldBits = Integer.numberOfTrailingZeros(slots.fold());
+            eachRow = slots.ofSteps(1);
+        }
+
+        int firstSlotOf(int row) {
+            return (row & (1 << foldBits) - 1) * slots.steps();
         }
     }
 
-    /** Some stored steps of a patch, as bits, which go to the levels that are so much higher. */
-    record Share(Held held, int steps, int shift) {
+    /** Some stored steps of a patch, as bits, which go to the levels that are so much higher; and those of all its shares. */
+    record Share(Held held, int steps, int shift, int stepsOfPatch) {
         int levels() {
             return Integer.rotateLeft(steps, shift);
         }
@@ -161,6 +174,8 @@ final class Partner {
     }
 
     private static void addShares(Held held, int[] numbers, int levels, List<Share> shares) {
+        int first = shares.size();
+        int all = 0;
         int run = 0;
         int shift = 0;
         for (int step = -1; levels != 0; levels &= levels - 1) {
@@ -170,15 +185,19 @@ final class Partner {
             if (step >= 0) {
                 int stored = held.slots.storedStep(step);
                 if (run != 0 && level - stored != shift) {
-                    shares.add(new Share(held, run, shift));
+                    shares.add(new Share(held, run, shift, 0));
                     run = 0;
                 }
                 run |= 1 << stored;
+                all |= run;
                 shift = level - stored;
             }
         }
         if (run != 0) {
-            shares.add(new Share(held, run, shift));
+            shares.add(new Share(held, run, shift, 0));
+        }
+        for (int i = first; i < shares.size(); i++) {
+            shares.set(i, new Share(held, shares.get(i).steps, shares.get(i).shift, all));
         }
     }
 

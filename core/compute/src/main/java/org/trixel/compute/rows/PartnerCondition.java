@@ -157,12 +157,11 @@ final class PartnerCondition implements Condition {
         WordLoops loops = WordLoops.best();
         for (Partner.Share share : block.shares()) {
             int[] lines = ofPatches.get(new PatchKey(share.held(), key.layer), this::testPatch);
-            int fold = share.held().slots.fold();
-            long[] cells = share.held().patch.rowMasks();
+            Partner.Held held = share.held();
             for (int row = 0; lines.length > 0 && row < ROWS; row++) {
-                int first = (row & fold - 1) * share.held().slots.steps();
-                if (cells[row] != 0) {
-                    loops.move(lines, row / fold * COLUMNS, share.steps() << first, share.shift() - first, words, row * COLUMNS, COLUMNS);
+                int first = held.firstSlotOf(row);
+                if (held.rows[row] != 0) {
+                    loops.move(lines, (row >> held.foldBits) * COLUMNS, share.steps() << first, share.shift() - first, words, row * COLUMNS, COLUMNS);
                 }
             }
         }

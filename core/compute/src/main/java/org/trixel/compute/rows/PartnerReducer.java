@@ -1,14 +1,14 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
 import static org.trixel.piece.GridPatch.COLUMNS;
 import org.trixel.compute.exact.ExactSums;
 import org.trixel.compute.rows.loops.Fold;
 import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.compute.rows.loops.Limbs;
+import org.trixel.compute.rows.loops.LimbLoops;
 import org.trixel.job.join.Match;
 import org.jspecify.annotations.Nullable;
 import org.trixel.job.join.Reduce;
+import org.trixel.compute.rows.loops.RegisterLoops;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import org.trixel.piece.rows.Slots;
 import org.trixel.compute.rows.loops.StencilLoops;
@@ -16,27 +16,24 @@ import org.trixel.model.work.YieldPoint;
 
 /**
  * Gives a join's values for one driving row: it sweeps a {@link Stencil} over the {@link Canvas} at each level, and then
- * folds each step's levels. Sums are exact: the canvas's bounds prove that plain additions of one or two limbs cannot
- * round, and the rare values for which they do not are added one by one.
+ * folds each step's levels. Sums are exact: they are in {@link LimbPlanes}, or else are made one by one.
  */
 final class PartnerReducer {
-    private static final int STRIDE = Stencil.STRIDE;
+    private static final int STRIDE = LimbLoops.STRIDE;
     private static final int SIZE = Slots.MAX * STRIDE;
-    private static final double[] ZEROS = new double[SIZE];
-
-    /** Keeps the magic numbers, and all sums, normal and finite. */
-    private static final int MAX_EXPONENT = 900;
+    private static final int[] ZEROS = new int[SIZE];
 
     private final Canvas canvas;
     private final @Nullable Reduce reduce;
-    private final SumPlane high = new SumPlane(StencilLoops.Part.HIGH);
-    private final SumPlane low = new SumPlane(StencilLoops.Part.LOW);
-    private final SumPlane missing = new SumPlane(StencilLoops.Part.MISSING);
-    private final double[][] results = {{}, {}, {}};
     private final int[] levels = new int[STRIPS];
     private final int[] offsets = new int[Slots.MAX];
+    private final int[][] own = {{}, {}, {}, {}, {}};
+    private final int[][] totals = new int[own.length][];
+    private int[] intsByLevel = {};
+    private int[] intRow = {};
+    private double[] results = {};
     private double[] byLevel = {};
-    private double[] scratch = {};
+    private double[] doubleRow = {};
 
     @SuppressWarnings("NullAway.Init") // Set by enter().
     private Stencil stencil;
@@ -49,14 +46,18 @@ final class PartnerReducer {
         reduce = match instanceof Match.Reducing reducing ? reducing.reduce() : null;
     }
 
-    void enter(Stencil nextStencil, StepMap nextMap) {
+    void enter(Stencil nextStencil, StepMap nextMap, int layer) {
         stencil = nextStencil;
         map = nextMap;
-        high.forget();
-        low.forget();
-        missing.forget();
-        scratch = Canvas.withRoom(scratch, stencil.needsPrefixes() ? 0 : canvas.rowSize());
-        byLevel = Canvas.withRoom(byLevel, map.isOneToOne ? 0 : SIZE);
+        canvas.enter(stencil, map, layer, reduce);
+        if (canvas.hasLimbs) {
+            intRow = Scratch.withRoom(intRow, canvas.rowSize());
+            intsByLevel = Scratch.withRoom(intsByLevel, map.isOneToOne ? 0 : SIZE);
+        } else {
+            results = Scratch.withRoom(results, SIZE);
+            doubleRow = Scratch.withRoom(doubleRow, reduce == null ? 0 : canvas.rowSize());
+            byLevel = Scratch.withRoom(byLevel, map.isOneToOne || reduce == null ? 0 : SIZE);
+        }
     }
 
     /** Whether partners that are all +0 give +0. */
@@ -64,109 +65,134 @@ final class PartnerReducer {
         return reduce != Reduce.COUNT;
     }
 
-    /** Writes the values at some steps of each strip, {@link Stencil#STRIDE} apart. */
-    void reduce(int row, int[] steps, boolean hasGaps, double[] out, int to) {
-        if (reduce == null) {
-            sweep(Fold.REPLACE, canvas.values, row, steps, out, to);
-            return;
-        }
-        double[] highs = ZEROS;
-        double[] lows = ZEROS;
-        double[] absent = ZEROS;
-        switch (reduce) {
-            case MIN, MAX -> {
-                highs = results[0] = Canvas.withRoom(results[0], SIZE);
-                sweep(reduce == Reduce.MIN ? Fold.LEAST : Fold.GREATEST, canvas.values, row, steps, highs, 0);
-            }
-            case COUNT -> absent = hasGaps ? sum(missing, 0, row, steps) : ZEROS;
-            case SUM, MEAN -> {
-                absent = hasGaps ? sum(missing, 0, row, steps) : ZEROS;
-                int terms = stencil.maxTerms() * (map.isOneToOne ? 1 : Slots.MAX);
-                int room = 53 - (Integer.SIZE - Integer.numberOfLeadingZeros(terms)) - 1;
-                ValueSpan span = canvas.span;
-                boolean isModest = span.top() < MAX_EXPONENT;
-                if (isModest && span.bits() <= room) {
-                    highs = sum(high, 0, row, steps);
-                } else if (isModest && span.top() > -MAX_EXPONENT && span.bits() <= 2 * room) {
-                    double magic = Limbs.magic(span.top() - room);
-                    highs = sum(high, magic, row, steps);
-                    lows = sum(low, magic, row, steps);
-                } else {
-                    highs = sumOneByOne(row, steps);
-                }
-            }
-        }
-        StencilLoops loops = StencilLoops.best();
-        double[] counts = stencil.counts(row);
+    /**
+     * Writes a row's values into a register, as {@link Operand#write} does.
+     *
+     * @param steps those that each strip wants
+     * @param first the slot of the row's step 0
+     */
+    void write(int row, int[] steps, boolean hasGaps, int[] words, int first, int[] entries, double[] register) {
         for (int strip = 0; strip < STRIPS; strip++) {
-            for (int left = steps[strip], some; left != 0; left &= ~some) {
-                some = map.isOneToOne ? left : left & -left;
-                int times = Integer.bitCount(map.levelsOfStep[Integer.numberOfTrailingZeros(left)]);
-                loops.finish(reduce, highs, lows, absent, counts, times, strip * LANES, some, STRIDE, out, to);
-            }
-        }
-    }
-
-    private double[] sum(SumPlane plane, double magic, int row, int[] steps) {
-        int part = plane.part.ordinal();
-        results[part] = Canvas.withRoom(results[part], SIZE);
-        plane.prepare(canvas, stencil, stencil.partnerRows(row), magic);
-        sweep(Fold.ADD, plane.values, row, steps, results[part], 0);
-        return results[part];
-    }
-
-    private void sweep(Fold fold, double[] plane, int row, int[] steps, double[] out, int to) {
-        if (map.isOneToOne) {
-            stencil.sweep(fold, canvas, plane, row, steps, scratch, out, to);
-            return;
-        }
-        int any = steps[0] | steps[1] | steps[2] | steps[3];
-        for (int strip = 0; strip < STRIPS; strip++) {
-            levels[strip] = 0;
-            for (int left = steps[strip]; left != 0; left &= left - 1) {
+            levels[strip] = map.isOneToOne ? steps[strip] : 0;
+            for (int left = map.isOneToOne ? 0 : steps[strip]; left != 0; left &= left - 1) {
                 levels[strip] |= map.levelsOfStep[Integer.numberOfTrailingZeros(left)];
             }
         }
-        stencil.sweep(fold, canvas, plane, row, levels, scratch, byLevel, 0);
-        StencilLoops loops = StencilLoops.best();
-        for (; any != 0; any &= any - 1) {
+        if (reduce != null && canvas.hasLimbs) {
+            sum(row, steps, hasGaps);
+            finish(reduce, row, steps, words, first, entries, register);
+        } else {
+            findValues(row, steps);
+            copy(row, steps, words, first, entries, register);
+        }
+    }
+
+    private void sum(int row, int[] steps, boolean hasGaps) {
+        for (int plane = 0; plane < own.length; plane++) {
+            totals[plane] = ZEROS;
+            if (canvas.limbs.has(plane) && (hasGaps || plane != LimbPlanes.MISSING)) {
+                int[] out = totals[plane] = own[plane] = Scratch.withRoom(own[plane], SIZE);
+                stencil.sum(canvas, canvas.limbs.planes[plane], row, levels, intRow, map.isOneToOne ? out : intsByLevel);
+                forEachStep(steps, (x, at, count) -> LimbLoops.best().add(intsByLevel, x, 0, offsets, count, 1, out, at, 0));
+            }
+        }
+    }
+
+    private interface StepAction {
+        void accept(int x, int at, int count);
+    }
+
+    /** Unless levels are steps: for each strip and step, with the offsets of so many levels. */
+    private void forEachStep(int[] steps, StepAction action) {
+        for (int any = map.isOneToOne ? 0 : steps[0] | steps[1] | steps[2] | steps[3]; any != 0; any &= any - 1) {
             int step = Integer.numberOfTrailingZeros(any);
             int count = 0;
             for (int left = map.levelsOfStep[step]; left != 0; left &= left - 1) {
                 offsets[count++] = STRIDE * Integer.numberOfTrailingZeros(left);
             }
-            int at = to + step * STRIDE;
-            if (fold == Fold.REPLACE && count > 0) {
-                System.arraycopy(byLevel, offsets[0], out, at, COLUMNS);
-            } else if (fold == Fold.REPLACE) {
-                Arrays.fill(out, at, at + COLUMNS, Double.NaN);
-            }
-            for (int x = 0; fold != Fold.REPLACE && x < COLUMNS; x += LANES) {
+            for (int x = 0; x < COLUMNS; x += LANES) {
                 if ((steps[x / LANES] >>> step & 1) != 0) {
-                    loops.fold(fold, byLevel, x, 0, offsets, count, 1, out, at + x, 0);
+                    action.accept(x, step * STRIDE + x, count);
                 }
             }
         }
     }
 
-    private double[] sumOneByOne(int row, int[] steps) {
-        double[] sums = results[0] = Canvas.withRoom(results[0], SIZE);
+    private void finish(Reduce how, int row, int[] steps, int[] words, int first, int[] entries, double[] register) {
+        LimbLoops loops = LimbLoops.best();
+        double[] counts = stencil.counts(row);
+        for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
+            for (int left = steps[strip], some; left != 0; left &= ~some) {
+                some = map.isOneToOne ? left : left & -left;
+                int times = Integer.bitCount(map.levelsOfStep[Integer.numberOfTrailingZeros(left)]);
+                loops.finish(how, totals, canvas.limbs.units, counts, times, words, strip * LANES, first, some, entries[strip], register, to);
+            }
+        }
+    }
+
+    /** Leaves them in the results by step; or by level, if they are single partners' own. */
+    private void findValues(int row, int[] steps) {
+        if (reduce == null) {
+            if (!stencil.isShifted()) {
+                stencil.fold(Fold.REPLACE, canvas, row, levels, doubleRow, results);
+            }
+        } else if (reduce == Reduce.MIN || reduce == Reduce.MAX) {
+            Fold fold = reduce == Reduce.MIN ? Fold.LEAST : Fold.GREATEST;
+            StencilLoops loops = StencilLoops.best();
+            stencil.fold(fold, canvas, row, levels, doubleRow, map.isOneToOne ? results : byLevel);
+            forEachStep(steps, (x, at, count) -> loops.fold(fold, byLevel, x, 0, offsets, count, 1, results, at, 0));
+            for (int strip = 0; strip < STRIPS; strip++) {
+                loops.settle(steps[strip], results, strip * LANES, STRIDE);
+            }
+        } else {
+            sumOneByOne(row, steps);
+        }
+    }
+
+    private void copy(int row, int[] steps, int[] words, int first, int[] entries, double[] register) {
+        boolean isInCanvas = reduce == null && stencil.isShifted() && stencil.partnerRows(row).length > 0;
+        int stride = isInCanvas ? canvas.stride : STRIDE;
+        int start = isInCanvas ? canvas.row(stencil.partnerRows(row)[0]).start + stencil.shift() : 0;
+        int absent = reduce != null ? 0 : stencil.isShifted() && !isInCanvas ? -1 : map.unmatched;
+        for (int any = (steps[0] | steps[1] | steps[2] | steps[3]) & ~absent; any != 0; any &= any - 1) {
+            int step = Integer.numberOfTrailingZeros(any);
+            offsets[first + step] = stride * (reduce == null ? Integer.numberOfTrailingZeros(map.levelsOfStep[step]) : step);
+        }
+        RegisterLoops loops = RegisterLoops.best();
+        for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
+            int x = strip * LANES;
+            if (steps[strip] != 0) {
+                int slots = (steps[strip] & ~absent) << first;
+                loops.copy(isInCanvas ? canvas.values : results, start + x, offsets, words, x, slots, entries[strip], register, to, LANES);
+            }
+            if ((steps[strip] & absent) != 0) {
+                DecodedLine.widenZeros(ZEROS, x, (steps[strip] & absent) << first, entries[strip], register, to, LANES);
+            }
+        }
+    }
+
+    private void sumOneByOne(int row, int[] steps) {
         ExactSums sum = new ExactSums(1);
+        int[] count = {0};
         for (int x = 0; x < COLUMNS; x++) {
             YieldPoint.offer();
             for (int left = steps[x / LANES]; left != 0; left &= left - 1) {
                 int step = Integer.numberOfTrailingZeros(left);
                 sum.clearBelow(1);
+                count[0] = 0;
                 stencil.forEachPartner(row, x, (other, column) -> {
                     for (int each = map.levelsOfStep[step]; each != 0; each &= each - 1) {
                         int level = Integer.numberOfTrailingZeros(each);
                         double value = canvas.values[canvas.row(other).start + level * canvas.stride + column];
-                        sum.add(0, Double.isNaN(value) ? 0 : value);
+                        if (Double.isFinite(value)) {
+                            sum.add(0, value);
+                            count[0]++;
+                        }
                     }
                 });
-                sums[step * STRIDE + x] = Double.isFinite(sum.round(0)) ? sum.round(0) : Double.NaN;
+                double total = count[0] > 0 && Double.isFinite(sum.round(0)) ? sum.round(0) : Double.NaN;
+                results[step * STRIDE + x] = reduce == Reduce.MEAN ? total / count[0] : total;
             }
         }
-        return sums;
     }
 }

@@ -1,5 +1,8 @@
 package org.trixel.compute.rows;
 
+import java.util.stream.IntStream;
+import org.trixel.compute.rows.loops.LimbLoops;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import static org.trixel.piece.GridPatch.COLUMNS;
@@ -32,6 +35,10 @@ final class RunStencil implements Stencil {
     private final long[] unmatched;
     private final int[] firstStrips = new int[STRIPS];
     private final int[] endStrips = new int[STRIPS];
+    private int firstPartnerRow = Integer.MAX_VALUE;
+    private int endPartnerRow;
+    private boolean isShifted;
+    private int shift;
     private int depth = 1;
     private int maxTerms;
     private int arrays;
@@ -48,6 +55,8 @@ final class RunStencil implements Stencil {
         RunStencil stencil = new RunStencil(cells, CanvasColumns.around(grid, map.columns, from));
         int[] to = Arrays.stream(from).map(place -> place < 0 ? -1 : place + 1).toArray();
         long matched = stencil.reach(from, to);
+        stencil.shift = from[0];
+        stencil.isShifted = IntStream.range(0, COLUMNS).allMatch(x -> from[0] >= 0 && from[x] == from[0] + x);
         for (int row = 0; row < ROWS; row++) {
             if (map.rows[row] != PointMap.OUTSIDE) {
                 stencil.byRow.get(row).add(new Runs(map.rows[row], from, to, 1));
@@ -71,10 +80,11 @@ final class RunStencil implements Stencil {
         if (lines.size() > StencilLine.MAX_LINES || (long) end - least > Canvas.MAX_CELLS) {
             return null;
         }
+        // A run's sum needs the prefix sum before it.
         RunStencil stencil = new RunStencil(
-                cells, least < end ? CanvasColumns.between(grid, least, end, true) : CanvasColumns.between(grid, 0, 1, true));
+                cells, least < end ? CanvasColumns.between(grid, least - 1, end, true) : CanvasColumns.between(grid, 0, 1, true));
         lines.forEach(stencil::add);
-        return stencil.finish().depth * (long) stencil.columns.width() > Canvas.MAX_CELLS ? null : stencil;
+        return stencil.finish().depth * (long) stencil.columns.strips() * LANES > Canvas.MAX_CELLS ? null : stencil;
     }
 
     private void add(StencilLine line) {
@@ -111,10 +121,12 @@ final class RunStencil implements Stencil {
         for (int row = 0; row < ROWS; row++) {
             List<Runs> lines = byRow.get(row);
             partnerRows[row] = new int[lines.size()];
-            int terms = columns.width();
+            int terms = 1;
             for (int i = 0; i < lines.size(); i++) {
                 partnerRows[row][i] = lines.get(i).partnerRow;
                 terms += lines.get(i).longest;
+                firstPartnerRow = Math.min(firstPartnerRow, partnerRows[row][i]);
+                endPartnerRow = Math.max(endPartnerRow, partnerRows[row][i] + 1);
             }
             maxTerms = Math.max(maxTerms, terms);
             depth = lines.isEmpty() ? depth : Math.max(depth, Ints.max(partnerRows[row]) - Ints.min(partnerRows[row]) + 1);
@@ -144,6 +156,16 @@ final class RunStencil implements Stencil {
     @Override
     public boolean needsPrefixes() {
         return true;
+    }
+
+    @Override
+    public int firstPartnerRow() {
+        return firstPartnerRow;
+    }
+
+    @Override
+    public int endPartnerRow() {
+        return endPartnerRow;
     }
 
     @Override
@@ -198,22 +220,40 @@ final class RunStencil implements Stencil {
     }
 
     @Override
-    public void sweep(Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to) {
+    public boolean isShifted() {
+        return isShifted;
+    }
+
+    @Override
+    public int shift() {
+        return shift;
+    }
+
+    @Override
+    public void sum(Canvas canvas, int[] plane, int row, int[] levels, int[] scratch, int[] out) {
+        LimbLoops loops = LimbLoops.best();
+        for (int strip = 0; strip < STRIPS; strip++) {
+            loops.wipe(levels[strip], out, strip * LANES, LimbLoops.STRIDE);
+        }
+        for (Runs runs : byRow.get(row)) {
+            int start = canvas.row(runs.partnerRow).start;
+            for (int strip = 0; strip < STRIPS; strip++) {
+                if (levels[strip] != 0) {
+                    loops.addRuns(plane, start, canvas.stride, runs.from, runs.to, strip * LANES, levels[strip], out);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void fold(Fold fold, Canvas canvas, int row, int[] levels, double[] scratch, double[] out) {
         StencilLoops loops = StencilLoops.best();
         for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
-            int wanted = levels[strip];
-            if (wanted == 0) {
-                continue;
-            }
-            loops.fill(fold.identity, wanted, out, to + x, STRIDE);
-            for (Runs runs : byRow.get(row)) {
+            loops.fill(fold.identity, levels[strip], out, x, LimbLoops.STRIDE);
+            for (Runs runs : levels[strip] == 0 ? List.<Runs>of() : byRow.get(row)) {
                 int start = canvas.row(runs.partnerRow).start;
-                if (fold == Fold.ADD) {
-                    loops.pick(fold, plane, start, canvas.stride, runs.to, runs.to, 0, x, wanted, out, to + x, STRIDE);
-                    loops.pick(Fold.SUBTRACT, plane, start, canvas.stride, runs.from, runs.to, 0, x, wanted, out, to + x, STRIDE);
-                }
-                for (int offset = 0; fold != Fold.ADD && offset < runs.longest; offset++) {
-                    loops.pick(fold, plane, start, canvas.stride, runs.from, runs.to, offset, x, wanted, out, to + x, STRIDE);
+                for (int offset = 0; offset < runs.longest; offset++) {
+                    loops.pick(fold, canvas.values, start, canvas.stride, runs.from, runs.to, offset, x, levels[strip], out, x, LimbLoops.STRIDE);
                 }
             }
         }

@@ -6,9 +6,6 @@ import static org.trixel.piece.rows.Sheet.LANES;
 
 /** Where the partners of one driving patch's cells lie in a {@link Canvas}, and how to sweep over them. */
 sealed interface Stencil permits RunStencil, WindowStencil {
-    /** From one level to the next in a sweep's result: a row of a patch, and one cache line more. */
-    int STRIDE = COLUMNS + LANES / 2;
-
     interface PartnerAction {
         void accept(int partnerRow, int column);
     }
@@ -18,11 +15,16 @@ sealed interface Stencil permits RunStencil, WindowStencil {
     /** No driving row's partners span more rows. */
     int depth();
 
-    /** No sum on the way has more terms, for one level. */
+    /** No cell has more partners at one level. */
     int maxTerms();
 
     /** Whether sums are swept over prefix sums along the rows, in place of the values. */
     boolean needsPrefixes();
+
+    /** The first of the partner's rows that it looks into, and the one after the last. */
+    int firstPartnerRow();
+
+    int endPartnerRow();
 
     /** The partner's rows that a driving row looks into. */
     int[] partnerRows(int row);
@@ -41,14 +43,26 @@ sealed interface Stencil permits RunStencil, WindowStencil {
     /** Whether the tile has the partners of all of a row's cells. */
     boolean isCovered(Canvas canvas, int row);
 
+    /** Whether each cell of a row with partners has just one, {@link #shift} columns along in the canvas. */
+    default boolean isShifted() {
+        return false;
+    }
+
+    default int shift() {
+        return 0;
+    }
+
     /**
-     * Folds the partners of a row's cells, level by level.
+     * Sums the partners of a row's cells, level by level. The totals are {@link LimbLoops#STRIDE} apart.
      *
-     * @param plane laid out as the canvas's values
+     * @param plane one of the canvas's
      * @param levels those that each strip wants
      * @param scratch has room for a row of the canvas
      */
-    void sweep(Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to);
+    void sum(Canvas canvas, int[] plane, int row, int[] levels, int[] scratch, int[] out);
+
+    /** Likewise, it folds the canvas's values. */
+    void fold(Fold fold, Canvas canvas, int row, int[] levels, double[] scratch, double[] out);
 
     void forEachPartner(int row, int x, PartnerAction action);
 }

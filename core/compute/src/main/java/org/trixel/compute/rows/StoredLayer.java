@@ -49,6 +49,10 @@ final class StoredLayer implements Operand {
         source = null;
     }
 
+    int bytesHeld() {
+        return buffer.bytesHeld();
+    }
+
     RowSource source() {
         if (source == null) {
             source = requireNonNull(patch).rows(layer, Integer.compress(steps, patch.slots().visible()), buffer);

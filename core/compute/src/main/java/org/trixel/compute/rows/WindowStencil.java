@@ -1,5 +1,8 @@
 package org.trixel.compute.rows;
 
+import org.trixel.compute.rows.loops.LimbLoops;
+import static org.trixel.piece.GridPatch.ROWS;
+
 import java.util.Arrays;
 import static org.trixel.piece.GridPatch.COLUMNS;
 import org.trixel.compute.rows.loops.Fold;
@@ -26,6 +29,7 @@ final class WindowStencil implements Stencil {
 
     private final int[] across;
     private final int[] down;
+    private int[] numbers = {};
     private final double[] counts = new double[COLUMNS];
 
     /** Null if it would be too large, or meet itself round the globe. */
@@ -73,8 +77,18 @@ final class WindowStencil implements Stencil {
     }
 
     @Override
+    public int firstPartnerRow() {
+        return first(0);
+    }
+
+    @Override
+    public int endPartnerRow() {
+        return end(ROWS - 1);
+    }
+
+    @Override
     public int[] partnerRows(int row) {
-        int[] numbers = new int[end(row) - first(row)];
+        numbers = numbers.length == end(row) - first(row) ? numbers : new int[end(row) - first(row)];
         for (int i = 0; i < numbers.length; i++) {
             numbers[i] = first(row) + i;
         }
@@ -128,26 +142,44 @@ final class WindowStencil implements Stencil {
     }
 
     @Override
-    public void sweep(Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to) {
-        StencilLoops loops = StencilLoops.best();
-        int height = end(row) - first(row);
-        for (int i = 0; i < height; i++) {
-            down[i] = canvas.row(first(row) + i).start;
-        }
-        for (int other = 0; other < columns.strips(); other++) {
-            int wanted = 0;
-            for (int strip = 0; strip < STRIPS; strip++) {
-                wanted |= other >= firstStrip(strip) && other < endStrip(strip) ? levels[strip] : 0;
-            }
-            if (wanted != 0) {
-                loops.fold(fold, plane, other * LANES, canvas.stride, down, height, wanted, scratch, other * LANES, canvas.stride);
-            }
+    public void sum(Canvas canvas, int[] plane, int row, int[] levels, int[] scratch, int[] out) {
+        LimbLoops loops = LimbLoops.best();
+        int height = findRows(canvas, row);
+        for (int other = 0, x = 0; other < canvas.strips; other++, x += LANES) {
+            loops.add(plane, x, canvas.stride, down, height, levelsOf(other, levels), scratch, x, canvas.stride);
         }
         for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
-            if (levels[strip] != 0) {
-                loops.fold(fold, scratch, start + x, canvas.stride, across, across.length, levels[strip], out, to + x, STRIDE);
-            }
+            loops.add(scratch, start + x, canvas.stride, across, across.length, levels[strip], out, x, LimbLoops.STRIDE);
         }
+    }
+
+    @Override
+    public void fold(Fold fold, Canvas canvas, int row, int[] levels, double[] scratch, double[] out) {
+        StencilLoops loops = StencilLoops.best();
+        int height = findRows(canvas, row);
+        for (int other = 0, x = 0; other < canvas.strips; other++, x += LANES) {
+            loops.fold(fold, canvas.values, x, canvas.stride, down, height, levelsOf(other, levels), scratch, x, canvas.stride);
+        }
+        for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
+            loops.fold(fold, scratch, start + x, canvas.stride, across, across.length, levels[strip], out, x, LimbLoops.STRIDE);
+        }
+    }
+
+    /** Returns how many there are. */
+    private int findRows(Canvas canvas, int row) {
+        for (int other = first(row); other < end(row); other++) {
+            down[other - first(row)] = canvas.row(other).start;
+        }
+        return end(row) - first(row);
+    }
+
+    /** Those of one of the canvas's strips that the driving strips want. */
+    private int levelsOf(int other, int[] levels) {
+        int wanted = 0;
+        for (int strip = 0; strip < STRIPS; strip++) {
+            wanted |= other >= firstStrip(strip) && other < endStrip(strip) ? levels[strip] : 0;
+        }
+        return wanted;
     }
 
     @Override

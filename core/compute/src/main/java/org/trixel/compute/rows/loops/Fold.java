@@ -2,8 +2,6 @@ package org.trixel.compute.rows.loops;
 
 /** How a stencil's loop takes one more value into a result. The extremes pass over NaN. */
 public enum Fold {
-    ADD(0),
-    SUBTRACT(0),
     LEAST(Double.POSITIVE_INFINITY),
     GREATEST(Double.NEGATIVE_INFINITY),
     REPLACE(Double.NaN);
@@ -17,8 +15,6 @@ public enum Fold {
 
     double apply(double result, double value) {
         return switch (this) {
-            case ADD -> result + value;
-            case SUBTRACT -> result - value;
             case LEAST -> value < result ? value : result;
             case GREATEST -> value > result ? value : result;
             case REPLACE -> value;

@@ -15,15 +15,6 @@ public class StencilLoops {
     private static final VectorKernels<StencilLoops> KERNELS =
             new VectorKernels<>(new StencilLoops(), () -> new VectorStencilLoops(), StencilLoops::warmUpTask);
 
-    /** What an exact sum keeps of each value. A missing one has neither limb. */
-    public enum Part {
-        /** Rounded by a {@link Limbs#magic} number, or whole if that is 0. */
-        HIGH,
-        LOW,
-        /** 1 if it is missing. */
-        MISSING
-    }
-
     StencilLoops() {}
 
     public static StencilLoops best() {
@@ -37,33 +28,17 @@ public class StencilLoops {
         }
     }
 
-    /** Copies some lanes of a strip whose levels lie side by side. */
-    public void blend(double[] in, int lanes, int levels, double[] out, int to, int stride) {
+    /** Copies some lanes of a strip whose levels lie side by side. The other lanes stay at the kept levels, or become 0. */
+    public void blend(double[] in, int from, int lanes, int levels, int kept, double[] out, int to, int stride) {
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
-            for (int left = lanes; left != 0; left &= left - 1) {
-                int lane = Integer.numberOfTrailingZeros(left);
-                out[to + stride * level + lane] = in[level * LANES + lane];
+            for (int lane = 0, at = to + stride * level; lane < LANES; lane++, at++) {
+                out[at] = (lanes >>> lane & 1) != 0 ? in[from + level * LANES + lane] : (kept >>> level & 1) != 0 ? out[at] : 0;
             }
         }
     }
 
-    /** Writes a part of each value at the same place of another array. */
-    public void split(Part part, double magic, double[] in, int from, int stride, int levels, double[] out) {
-        for (; levels != 0; levels &= levels - 1) {
-            int first = from + stride * Integer.numberOfTrailingZeros(levels);
-            for (int at = first; at < first + LANES; at++) {
-                double value = Double.isNaN(in[at]) ? 0 : in[at];
-                out[at] = switch (part) {
-                    case HIGH -> value + magic - magic;
-                    case LOW -> value - (value + magic - magic);
-                    case MISSING -> Double.isNaN(in[at]) ? 1 : 0;
-                };
-            }
-        }
-    }
-
-    /** Writes the sum or an extreme of the strips at some offsets. */
+    /** Writes an extreme of the strips at some offsets. */
     public void fold(
             Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
         for (; levels != 0; levels &= levels - 1) {
@@ -98,25 +73,12 @@ public class StencilLoops {
         }
     }
 
-    /**
-     * Turns the {@link Part}s' totals, or an extreme in place of the high one, into a join's values.
-     *
-     * @param counts by column: how many partners it has at one step, and {@code times} how many steps count
-     */
-    public void finish(
-            Reduce reduce, double[] highs, double[] lows, double[] missing, double[] counts, double times, int x, int levels, int stride, double[] out, int to) {
+    /** Turns extremes into a join's values: an infinity stands for none, and minus zero becomes zero. */
+    public void settle(int levels, double[] values, int from, int stride) {
         for (; levels != 0; levels &= levels - 1) {
-            int first = x + stride * Integer.numberOfTrailingZeros(levels);
-            for (int lane = 0, at = first; lane < LANES; lane++, at++) {
-                double sum = highs[at] + lows[at] + 0.0;
-                double count = counts[x + lane] * times - missing[at];
-                out[to + at] = switch (reduce) {
-                    case COUNT -> count;
-                    case SUM -> count == 0 ? Double.NaN : sum;
-                    case MEAN -> sum / count;
-                    // An infinity stands for no value.
-                    case MIN, MAX -> sum + sum * 0;
-                };
+            int first = from + stride * Integer.numberOfTrailingZeros(levels);
+            for (int at = first; at < first + LANES; at++) {
+                values[at] += values[at] * 0 + 0.0;
             }
         }
     }
@@ -125,24 +87,18 @@ public class StencilLoops {
         double[] values = new double[16 * LANES];
         int[] near = IntStream.range(0, LANES).map(lane -> lane / 2 - 1).toArray();
         int[] far = IntStream.range(0, LANES).map(lane -> 3 * lane).toArray();
-        Part[] parts = Part.values();
+        int[] none = IntStream.range(0, LANES).map(_ -> -1).toArray();
         Fold[] folds = Fold.values();
-        Reduce[] reduces = Reduce.values();
         return () -> {
             loops.fill(0, 0x35, values, 0, LANES);
-            loops.blend(values, 0x1234, 0x35, values, 0, LANES);
-            for (Part part : parts) {
-                loops.split(part, 1, values, 0, LANES, 0x35, values);
-            }
+            loops.blend(values, 0, 0x1234, 0x35, 0xf, values, 0, LANES);
             for (Fold fold : folds) {
-                loops.fold(fold, values, 0, LANES, far, 3, 0x35, values, 0, LANES);
+                loops.fold(fold, values, 0, LANES, far, 3 * fold.ordinal(), 0x35, values, 0, LANES);
                 loops.pick(fold, values, 0, LANES, near, far, fold.ordinal() & 1, 0, 0x35, values, 0, LANES);
             }
-            loops.pick(Fold.ADD, values, 0, LANES, far, far, 0, 0, 1, values, 0, LANES);
-            loops.pick(Fold.ADD, values, 0, LANES, far, far, 1, 0, 1, values, 0, LANES);
-            for (Reduce reduce : reduces) {
-                loops.finish(reduce, values, values, values, values, 1, 0, 0x35, LANES, values, 0);
-            }
+            loops.pick(Fold.LEAST, values, 0, LANES, far, far, 0, 0, 1, values, 0, LANES);
+            loops.pick(Fold.LEAST, values, 0, LANES, none, none, 1, 0, 1, values, 0, LANES);
+            loops.settle(0x35, values, 0, LANES);
         };
     }
 }

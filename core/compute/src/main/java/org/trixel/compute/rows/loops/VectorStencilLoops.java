@@ -30,32 +30,15 @@ final class VectorStencilLoops extends StencilLoops {
     }
 
     @Override
-    public void blend(double[] in, int lanes, int levels, double[] out, int to, int stride) {
+    public void blend(double[] in, int from, int lanes, int levels, int kept, double[] out, int to, int stride) {
+        fill(0, levels & ~kept, out, to, stride);
         for (int lane = 0; lane < LANES; lane += HALF) {
             VectorMask<Double> taken = VectorMask.fromLong(DOUBLES, lanes >>> lane);
-            for (int left = levels; left != 0; left &= left - 1) {
+            for (int left = (lanes >>> lane & (1 << HALF) - 1) == 0 ? 0 : levels; left != 0; left &= left - 1) {
                 int level = Integer.numberOfTrailingZeros(left);
                 DoubleVector.fromArray(DOUBLES, out, to + stride * level + lane)
-                        .blend(DoubleVector.fromArray(DOUBLES, in, level * LANES + lane), taken)
+                        .blend(DoubleVector.fromArray(DOUBLES, in, from + level * LANES + lane), taken)
                         .intoArray(out, to + stride * level + lane);
-            }
-        }
-    }
-
-    @Override
-    public void split(Part part, double magic, double[] in, int from, int stride, int levels, double[] out) {
-        for (; levels != 0; levels &= levels - 1) {
-            for (int lane = 0, first = from + stride * Integer.numberOfTrailingZeros(levels); lane < LANES; lane += HALF) {
-                DoubleVector values = DoubleVector.fromArray(DOUBLES, in, first + lane);
-                VectorMask<Double> areMissing = values.compare(NE, values);
-                values = values.blend(0, areMissing);
-                if (part == Part.HIGH) {
-                    values.add(magic).sub(magic).intoArray(out, first + lane);
-                } else if (part == Part.LOW) {
-                    values.sub(values.add(magic).sub(magic)).intoArray(out, first + lane);
-                } else {
-                    DoubleVector.zero(DOUBLES).blend(1, areMissing).intoArray(out, first + lane);
-                }
             }
         }
     }
@@ -63,38 +46,13 @@ final class VectorStencilLoops extends StencilLoops {
     @Override
     public void fold(
             Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
-        if (fold == Fold.ADD) {
-            add(in, from, stride, offsets, count, levels, out, to, outStride);
-        } else {
-            bound(fold, in, from, stride, offsets, count, levels, out, to, outStride);
-        }
-    }
-
-    private static void add(double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
-        for (; levels != 0; levels &= levels - 1) {
-            int level = Integer.numberOfTrailingZeros(levels);
-            for (int lane = 0; lane < LANES; lane += WIDE) {
-                DoubleVector some = DoubleVector.zero(DOUBLES);
-                DoubleVector more = some;
-                // Not a counted loop, which the JIT would unroll at a cost that so few turns never repay.
-                for (int left = count, first = from + stride * level + lane; left != 0; left = left - 1 & 0xffffff) {
-                    some = some.add(DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1]));
-                    more = more.add(DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1] + HALF));
-                }
-                some.intoArray(out, to + outStride * level + lane);
-                more.intoArray(out, to + outStride * level + lane + HALF);
-            }
-        }
-    }
-
-    private static void bound(
-            Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
         double sign = fold == Fold.LEAST ? -1 : 1;
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane += WIDE) {
                 DoubleVector some = DoubleVector.broadcast(DOUBLES, Double.NEGATIVE_INFINITY);
                 DoubleVector more = some;
+                // Not a counted loop, which the JIT would unroll at a cost that so few turns never repay.
                 for (int left = count, first = from + stride * level + lane; left != 0; left = left - 1 & 0xffffff) {
                     DoubleVector values = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1]).mul(sign);
                     DoubleVector others = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1] + HALF).mul(sign);
@@ -139,8 +97,7 @@ final class VectorStencilLoops extends StencilLoops {
         LongVector lowHalves = starts.sub(least).and(HALF - 1).lanewise(LSHL, 1);
         IntVector halves = lowHalves.or(lowHalves.add(1).lanewise(LSHL, Integer.SIZE)).reinterpretAsInts();
         boolean replaces = fold == Fold.REPLACE;
-        boolean adds = fold == Fold.ADD || fold == Fold.SUBTRACT;
-        double sign = fold == Fold.SUBTRACT || fold == Fold.LEAST ? -1 : 1;
+        double sign = fold == Fold.LEAST ? -1 : 1;
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             DoubleVector values = halves.selectFrom(DoubleVector.fromArray(DOUBLES, in, from + stride * level).reinterpretAsInts())
@@ -149,8 +106,6 @@ final class VectorStencilLoops extends StencilLoops {
             DoubleVector results = DoubleVector.fromArray(DOUBLES, out, at);
             if (replaces) {
                 results.blend(values, areTaken).intoArray(out, at);
-            } else if (adds) {
-                results.blend(results.add(values.mul(sign)), areTaken).intoArray(out, at);
             } else {
                 results.blend(values, results.mul(sign).lt(values.mul(sign)).and(areTaken)).intoArray(out, at);
             }
@@ -158,23 +113,11 @@ final class VectorStencilLoops extends StencilLoops {
     }
 
     @Override
-    public void finish(
-            Reduce reduce, double[] highs, double[] lows, double[] missing, double[] counts, double times, int x, int levels, int stride, double[] out, int to) {
-        for (int lane = x; lane < x + LANES; lane += HALF) {
-            DoubleVector all = DoubleVector.fromArray(DOUBLES, counts, lane).mul(times);
-            for (int left = levels; left != 0; left &= left - 1) {
-                int at = lane + stride * Integer.numberOfTrailingZeros(left);
-                DoubleVector sums = DoubleVector.fromArray(DOUBLES, highs, at).add(DoubleVector.fromArray(DOUBLES, lows, at)).add(0.0);
-                DoubleVector present = all.sub(DoubleVector.fromArray(DOUBLES, missing, at));
-                if (reduce == Reduce.MEAN) {
-                    sums.div(present).intoArray(out, to + at);
-                } else if (reduce == Reduce.SUM) {
-                    sums.blend(Double.NaN, present.eq(0)).intoArray(out, to + at);
-                } else if (reduce == Reduce.COUNT) {
-                    present.intoArray(out, to + at);
-                } else {
-                    sums.add(sums.mul(0)).intoArray(out, to + at);
-                }
+    public void settle(int levels, double[] values, int from, int stride) {
+        for (; levels != 0; levels &= levels - 1) {
+            for (int lane = 0, at = from + stride * Integer.numberOfTrailingZeros(levels); lane < LANES; lane += HALF) {
+                DoubleVector some = DoubleVector.fromArray(DOUBLES, values, at + lane);
+                some.add(some.mul(0).add(0.0)).intoArray(values, at + lane);
             }
         }
     }

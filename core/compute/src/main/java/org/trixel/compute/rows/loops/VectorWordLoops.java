@@ -133,4 +133,15 @@ final class VectorWordLoops extends WordLoops {
                     .intoArray(words, x);
         }
     }
+
+    @Override
+    public void findLacking(int[] some, int[] others, int[] live) {
+        for (int x = 0; x < COLUMNS; x += LANES) {
+            IntVector lacking = IntVector.zero(INTS);
+            for (int lane = x; lane < x + LANES; lane += WIDE) {
+                lacking = lacking.or(IntVector.fromArray(INTS, some, lane).and(IntVector.fromArray(INTS, others, lane).not()));
+            }
+            live[x / LANES] = lacking.reduceLanes(OR);
+        }
+    }
 }

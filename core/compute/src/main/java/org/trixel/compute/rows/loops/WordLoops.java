@@ -1,5 +1,7 @@
 package org.trixel.compute.rows.loops;
 
+import java.util.Arrays;
+
 import java.util.stream.IntStream;
 
 import static org.trixel.piece.GridPatch.COLUMNS;
@@ -37,6 +39,14 @@ public class WordLoops {
                 any |= words[x] = some[x] & others[x];
             }
             live[strip] = any;
+        }
+    }
+
+    /** Writes each strip's slots at which some words have a bit that others lack. */
+    public void findLacking(int[] some, int[] others, int[] live) {
+        Arrays.fill(live, 0);
+        for (int x = 0; x < COLUMNS; x++) {
+            live[x / LANES] |= some[x] & ~others[x];
         }
     }
 
@@ -104,6 +114,7 @@ public class WordLoops {
         return () -> {
             loops.fill(0x1234, 3, 1, words);
             loops.intersect(words, words, words, found);
+            loops.findLacking(words, words, found);
             loops.share(words, words, words, 0);
             loops.pick(words, 0, places, 3, 50, words);
             loops.move(words, 0, 7, 2, words, COLUMNS, COLUMNS);
