@@ -1,7 +1,5 @@
 package org.trixel.compute.groups;
 
-import org.trixel.compute.state.ValueState;
-
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.Moments;

@@ -1,18 +1,14 @@
 package org.trixel.compute.rows;
 
-import static org.trixel.piece.GridPatch.COLUMNS;
-import java.util.stream.IntStream;
-import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.compute.rows.loops.RegisterLoops;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.piece.rows.Slots;
+import static org.trixel.piece.rows.Sheet.LANES;
 
 /** The {@link Operand} of a join's value, by any match. Entries whose partners are all +0 are not worked out. */
 final class JoinedValues implements Operand {
     private final Walk walk;
     private final int join;
     private final Partner partner;
-    private final Canvas canvas;
+    private final RowRing ring;
     private final PartnerReducer reducer;
     private final int[] live = new int[STRIPS];
     private final int[] gaps = new int[STRIPS];
@@ -26,8 +22,8 @@ final class JoinedValues implements Operand {
         this.walk = walk;
         this.join = join;
         this.partner = partner;
-        canvas = new Canvas(partner, readers);
-        reducer = new PartnerReducer(canvas, partner.join.match());
+        ring = new RowRing(partner, readers);
+        reducer = new PartnerReducer(ring, partner.join.match());
     }
 
     /** At the start of a walk. A condition may then never need the values. */
@@ -58,8 +54,8 @@ final class JoinedValues implements Operand {
         return walk.line.fold > 1 ? walk.line.live : gaps;
     }
 
-    private Stencil stencil() {
-        return walk.layout.reaches.get(join).stencil();
+    private Sweep sweep() {
+        return walk.layout.reaches.get(join).sweep();
     }
 
     private void moveToLine() {
@@ -69,7 +65,7 @@ final class JoinedValues implements Operand {
         }
         stamp = line.stamp;
         if (!isEntered) {
-            reducer.enter(stencil(), walk.pass.partnerSteps.get(join), layer);
+            reducer.enter(sweep(), walk.pass.partnerSteps.get(join), layer);
             isEntered = true;
         }
         // The ring has no room for all rows of a folded line, so those are surveyed only as they are written.
@@ -79,20 +75,20 @@ final class JoinedValues implements Operand {
     }
 
     private void survey(int row) {
-        Stencil stencil = stencil();
+        Sweep sweep = sweep();
         StepMap map = walk.pass.partnerSteps.get(join);
-        if (!stencil.isCovered(canvas, row)) {
+        if (!sweep.isCovered(ring, row)) {
             throw partner.haloIsIncomplete();
         }
-        int[] others = stencil.partnerRows(row);
+        int[] others = sweep.partnerRows(row);
         int shift = walk.line.shiftOf(row);
         for (int strip = 0; strip < STRIPS; strip++) {
             int asked = walk.line.live[strip] & walk.line.slotsOf(row);
             int some = 0;
-            int holes = (stencil.unmatched(row) >>> strip * LANES & 0xffff) != 0 ? -1 : 0;
+            int holes = (sweep.unmatched(row) >>> strip * LANES & 0xffff) != 0 ? -1 : 0;
             for (int i = 0; asked != 0 && i < others.length; i++) {
-                Canvas.Row other = canvas.row(others[i]);
-                for (int each = stencil.firstStrip(strip); each < stencil.endStrip(strip); each++) {
+                RowRing.Row other = ring.row(others[i]);
+                for (int each = sweep.firstStrip(strip); each < sweep.endStrip(strip); each++) {
                     some |= other.live[each];
                     holes |= other.gaps[each];
                 }
@@ -131,7 +127,8 @@ final class JoinedValues implements Operand {
             any |= steps[strip];
             holes |= slots & gaps[strip];
             if ((slots & ~live[strip]) != 0) {
-                DecodedLine.widenZeros(line.keep, strip * LANES, slots & ~live[strip], entries[strip], register, to, LANES);
+                DecodedLine.widenZeros(
+                        line.keep, strip * LANES, slots & ~live[strip], entries[strip], register, to, LANES);
             }
         }
         if (any != 0) {

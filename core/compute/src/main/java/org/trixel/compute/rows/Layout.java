@@ -1,15 +1,16 @@
 package org.trixel.compute.rows;
 
-import java.util.ArrayList;
-import org.trixel.compute.groups.BandGroups;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.job.Job;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.compute.cell.PatchFootprint;
-import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.compute.groups.BandGroups;
+import org.trixel.compute.sweep.StencilFinder;
+import org.trixel.job.Job;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.compute.stencil.StencilFinder;
 
 /** All that follows from the positions of a driving patch's cells. Patches with one footprint share it, whatever their times. */
 final class Layout {

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.trixel.compute.rows.loops.LimbLoops;
 
 /**
- * A {@link Canvas}'s values in fixed point, for exact sums: a plane of ints for each limb, and one that counts the missing
- * cells. Each limb leaves room for a stencil's terms. Sums wrap, so a difference of prefix sums needs no more.
+ * A {@link RowRing}'s values in fixed point, for exact sums: a plane of ints for each limb, and one that counts the missing
+ * cells. Each limb leaves room for a sweep's terms. Sums wrap, so a difference of prefix sums needs no more.
  */
 final class LimbPlanes {
     static final int MAX_LIMBS = 4;

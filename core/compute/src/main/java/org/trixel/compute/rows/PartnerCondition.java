@@ -1,21 +1,21 @@
 package org.trixel.compute.rows;
 
+import static java.util.Objects.requireNonNull;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
 import static org.trixel.piece.rows.Sheet.LANES;
 
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.BoundsFilter;
-import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.compute.task.RecentValues;
 import org.trixel.job.expression.Expression;
-import org.trixel.piece.GridPatch;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.compute.task.RecentValues;
+import org.trixel.piece.GridPatch;
 import org.trixel.piece.rows.Slots;
-import java.util.function.Supplier;
-import org.trixel.compute.rows.loops.WordLoops;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A condition on one value of a join that has a {@link PointMap}. It is tested once for each of the partner's cells, on
@@ -40,7 +40,7 @@ final class PartnerCondition implements Condition {
     private final int whenMissing;
 
     private final Line partnerLine = new Line();
-    private final StoredLayer stored = new StoredLayer(partnerLine);
+    private final LayerCursor stored = new LayerCursor(partnerLine);
     private final Condition test;
     private final RecentValues<PatchKey, int[]> ofPatches =
             RecentValues.ofBytes(CACHE_BYTES, lines -> 100 + (long) Integer.BYTES * lines.length);
@@ -131,7 +131,14 @@ final class PartnerCondition implements Condition {
                 }
                 if ((carriedSegments >>> number & 1) == 0) {
                     carriedSegments |= 1L << number;
-                    WordLoops.best().pick(block.words, partnerRow % ROWS * COLUMNS, map.columns, first, first + Long.bitCount(segment), carried);
+                    WordLoops.best()
+                            .pick(
+                                    block.words,
+                                    partnerRow % ROWS * COLUMNS,
+                                    map.columns,
+                                    first,
+                                    first + Long.bitCount(segment),
+                                    carried);
                 }
             }
         }
@@ -161,7 +168,14 @@ final class PartnerCondition implements Condition {
             for (int row = 0; lines.length > 0 && row < ROWS; row++) {
                 int first = held.firstSlotOf(row);
                 if (held.rows[row] != 0) {
-                    loops.move(lines, (row >> held.foldBits) * COLUMNS, share.steps() << first, share.shift() - first, words, row * COLUMNS, COLUMNS);
+                    loops.move(
+                            lines,
+                            (row >> held.foldBits) * COLUMNS,
+                            share.steps() << first,
+                            share.shift() - first,
+                            words,
+                            row * COLUMNS,
+                            COLUMNS);
                 }
             }
         }

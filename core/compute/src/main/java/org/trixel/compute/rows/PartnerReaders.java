@@ -1,16 +1,17 @@
 package org.trixel.compute.rows;
 
+import static java.util.Objects.requireNonNull;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.ROWS;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.rows.loops.WordLoops;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.compute.rows.loops.WordLoops;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Keeps partners' layers open during one tile, since several driving patches look into each patch of a partner. It keeps
@@ -27,7 +28,7 @@ final class PartnerReaders {
     /** One layer of one patch. */
     static final class Reader {
         private final Line line = new Line();
-        private final StoredLayer stored = new StoredLayer(line);
+        private final LayerCursor stored = new LayerCursor(line);
         private final int[] asked = new int[STRIPS];
         private @Nullable Key key;
         private int steps;

@@ -1,21 +1,22 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.exact.ExactSums;
 import org.trixel.compute.rows.loops.Fold;
-import static org.trixel.piece.rows.Sheet.LANES;
 import org.trixel.compute.rows.loops.LimbLoops;
-import org.trixel.job.join.Match;
-import org.jspecify.annotations.Nullable;
-import org.trixel.job.join.Reduce;
 import org.trixel.compute.rows.loops.RegisterLoops;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.piece.rows.Slots;
-import org.trixel.compute.rows.loops.StencilLoops;
+import org.trixel.compute.rows.loops.SweepLoops;
+import org.trixel.job.join.Match;
+import org.trixel.job.join.Reduce;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.piece.rows.Slots;
 
 /**
- * Gives a join's values for one driving row: it sweeps a {@link Stencil} over the {@link Canvas} at each level, and then
+ * Gives a join's values for one driving row: it runs a {@link Sweep} over the {@link RowRing} at each level, and then
  * folds each step's levels. Sums are exact: they are in {@link LimbPlanes}, or else are made one by one.
  */
 final class PartnerReducer {
@@ -23,7 +24,7 @@ final class PartnerReducer {
     private static final int SIZE = Slots.MAX * STRIDE;
     private static final int[] ZEROS = new int[SIZE];
 
-    private final Canvas canvas;
+    private final RowRing ring;
     private final @Nullable Reduce reduce;
     private final int[] levels = new int[STRIPS];
     private final int[] offsets = new int[Slots.MAX];
@@ -36,26 +37,26 @@ final class PartnerReducer {
     private double[] doubleRow = {};
 
     @SuppressWarnings("NullAway.Init") // Set by enter().
-    private Stencil stencil;
+    private Sweep sweep;
 
     @SuppressWarnings("NullAway.Init") // Set by enter().
     private StepMap map;
 
-    PartnerReducer(Canvas canvas, Match match) {
-        this.canvas = canvas;
+    PartnerReducer(RowRing ring, Match match) {
+        this.ring = ring;
         reduce = match instanceof Match.Reducing reducing ? reducing.reduce() : null;
     }
 
-    void enter(Stencil nextStencil, StepMap nextMap, int layer) {
-        stencil = nextStencil;
+    void enter(Sweep nextSweep, StepMap nextMap, int layer) {
+        sweep = nextSweep;
         map = nextMap;
-        canvas.enter(stencil, map, layer, reduce);
-        if (canvas.hasLimbs) {
-            intRow = Scratch.withRoom(intRow, canvas.rowSize());
+        ring.enter(sweep, map, layer, reduce);
+        if (ring.hasLimbs) {
+            intRow = Scratch.withRoom(intRow, ring.rowSize());
             intsByLevel = Scratch.withRoom(intsByLevel, map.isOneToOne ? 0 : SIZE);
         } else {
             results = Scratch.withRoom(results, SIZE);
-            doubleRow = Scratch.withRoom(doubleRow, reduce == null ? 0 : canvas.rowSize());
+            doubleRow = Scratch.withRoom(doubleRow, reduce == null ? 0 : ring.rowSize());
             byLevel = Scratch.withRoom(byLevel, map.isOneToOne || reduce == null ? 0 : SIZE);
         }
     }
@@ -78,7 +79,7 @@ final class PartnerReducer {
                 levels[strip] |= map.levelsOfStep[Integer.numberOfTrailingZeros(left)];
             }
         }
-        if (reduce != null && canvas.hasLimbs) {
+        if (reduce != null && ring.hasLimbs) {
             sum(row, steps, hasGaps);
             finish(reduce, row, steps, words, first, entries, register);
         } else {
@@ -90,10 +91,12 @@ final class PartnerReducer {
     private void sum(int row, int[] steps, boolean hasGaps) {
         for (int plane = 0; plane < own.length; plane++) {
             totals[plane] = ZEROS;
-            if (canvas.limbs.has(plane) && (hasGaps || plane != LimbPlanes.MISSING)) {
+            if (ring.limbs.has(plane) && (hasGaps || plane != LimbPlanes.MISSING)) {
                 int[] out = totals[plane] = own[plane] = Scratch.withRoom(own[plane], SIZE);
-                stencil.sum(canvas, canvas.limbs.planes[plane], row, levels, intRow, map.isOneToOne ? out : intsByLevel);
-                forEachStep(steps, (x, at, count) -> LimbLoops.best().add(intsByLevel, x, 0, offsets, count, 1, out, at, 0));
+                sweep.sum(ring, ring.limbs.planes[plane], row, levels, intRow, map.isOneToOne ? out : intsByLevel);
+                forEachStep(
+                        steps,
+                        (x, at, count) -> LimbLoops.best().add(intsByLevel, x, 0, offsets, count, 1, out, at, 0));
             }
         }
     }
@@ -120,12 +123,24 @@ final class PartnerReducer {
 
     private void finish(Reduce how, int row, int[] steps, int[] words, int first, int[] entries, double[] register) {
         LimbLoops loops = LimbLoops.best();
-        double[] counts = stencil.counts(row);
+        double[] counts = sweep.counts(row);
         for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
             for (int left = steps[strip], some; left != 0; left &= ~some) {
                 some = map.isOneToOne ? left : left & -left;
                 int times = Integer.bitCount(map.levelsOfStep[Integer.numberOfTrailingZeros(left)]);
-                loops.finish(how, totals, canvas.limbs.units, counts, times, words, strip * LANES, first, some, entries[strip], register, to);
+                loops.finish(
+                        how,
+                        totals,
+                        ring.limbs.units,
+                        counts,
+                        times,
+                        words,
+                        strip * LANES,
+                        first,
+                        some,
+                        entries[strip],
+                        register,
+                        to);
             }
         }
     }
@@ -133,13 +148,13 @@ final class PartnerReducer {
     /** Leaves them in the results by step; or by level, if they are single partners' own. */
     private void findValues(int row, int[] steps) {
         if (reduce == null) {
-            if (!stencil.isShifted()) {
-                stencil.fold(Fold.REPLACE, canvas, row, levels, doubleRow, results);
+            if (!sweep.isShifted()) {
+                sweep.fold(Fold.REPLACE, ring, row, levels, doubleRow, results);
             }
         } else if (reduce == Reduce.MIN || reduce == Reduce.MAX) {
             Fold fold = reduce == Reduce.MIN ? Fold.LEAST : Fold.GREATEST;
-            StencilLoops loops = StencilLoops.best();
-            stencil.fold(fold, canvas, row, levels, doubleRow, map.isOneToOne ? results : byLevel);
+            SweepLoops loops = SweepLoops.best();
+            sweep.fold(fold, ring, row, levels, doubleRow, map.isOneToOne ? results : byLevel);
             forEachStep(steps, (x, at, count) -> loops.fold(fold, byLevel, x, 0, offsets, count, 1, results, at, 0));
             for (int strip = 0; strip < STRIPS; strip++) {
                 loops.settle(steps[strip], results, strip * LANES, STRIDE);
@@ -150,20 +165,31 @@ final class PartnerReducer {
     }
 
     private void copy(int row, int[] steps, int[] words, int first, int[] entries, double[] register) {
-        boolean isInCanvas = reduce == null && stencil.isShifted() && stencil.partnerRows(row).length > 0;
-        int stride = isInCanvas ? canvas.stride : STRIDE;
-        int start = isInCanvas ? canvas.row(stencil.partnerRows(row)[0]).start + stencil.shift() : 0;
-        int absent = reduce != null ? 0 : stencil.isShifted() && !isInCanvas ? -1 : map.unmatched;
+        boolean isInRing = reduce == null && sweep.isShifted() && sweep.partnerRows(row).length > 0;
+        int stride = isInRing ? ring.stride : STRIDE;
+        int start = isInRing ? ring.row(sweep.partnerRows(row)[0]).start + sweep.shift() : 0;
+        int absent = reduce != null ? 0 : sweep.isShifted() && !isInRing ? -1 : map.unmatched;
         for (int any = (steps[0] | steps[1] | steps[2] | steps[3]) & ~absent; any != 0; any &= any - 1) {
             int step = Integer.numberOfTrailingZeros(any);
-            offsets[first + step] = stride * (reduce == null ? Integer.numberOfTrailingZeros(map.levelsOfStep[step]) : step);
+            offsets[first + step] =
+                    stride * (reduce == null ? Integer.numberOfTrailingZeros(map.levelsOfStep[step]) : step);
         }
         RegisterLoops loops = RegisterLoops.best();
         for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
             int x = strip * LANES;
             if (steps[strip] != 0) {
                 int slots = (steps[strip] & ~absent) << first;
-                loops.copy(isInCanvas ? canvas.values : results, start + x, offsets, words, x, slots, entries[strip], register, to, LANES);
+                loops.copy(
+                        isInRing ? ring.values : results,
+                        start + x,
+                        offsets,
+                        words,
+                        x,
+                        slots,
+                        entries[strip],
+                        register,
+                        to,
+                        LANES);
             }
             if ((steps[strip] & absent) != 0) {
                 DecodedLine.widenZeros(ZEROS, x, (steps[strip] & absent) << first, entries[strip], register, to, LANES);
@@ -180,10 +206,10 @@ final class PartnerReducer {
                 int step = Integer.numberOfTrailingZeros(left);
                 sum.clearBelow(1);
                 count[0] = 0;
-                stencil.forEachPartner(row, x, (other, column) -> {
+                sweep.forEachPartner(row, x, (other, column) -> {
                     for (int each = map.levelsOfStep[step]; each != 0; each &= each - 1) {
                         int level = Integer.numberOfTrailingZeros(each);
-                        double value = canvas.values[canvas.row(other).start + level * canvas.stride + column];
+                        double value = ring.values[ring.row(other).start + level * ring.stride + column];
                         if (Double.isFinite(value)) {
                             sum.add(0, value);
                             count[0]++;

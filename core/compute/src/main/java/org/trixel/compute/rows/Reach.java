@@ -1,19 +1,20 @@
 package org.trixel.compute.rows;
 
-import java.util.stream.IntStream;
-import org.trixel.job.join.Join;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import com.google.common.base.Suppliers;
 import java.util.List;
-import org.trixel.job.join.Match;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PatchFootprint;
-import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.compute.sweep.StencilFinder;
+import org.trixel.compute.sweep.StencilLine;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.compute.stencil.StencilFinder;
-import org.trixel.compute.stencil.StencilLine;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 
 /** The space half of a join, for one {@link Layout}: where the partners of its cells lie. */
 final class Reach {
@@ -26,20 +27,22 @@ final class Reach {
     final int unmatched;
 
     final long bytesHeld;
-    private final Supplier<Stencil> stencil;
+    private final Supplier<Sweep> sweep;
 
     private Reach(RectilinearGrid grid, long[] cells, PointMap points) {
         this.points = points;
         unmatched = points.unmatched;
         bytesHeld = POINT_BYTES;
-        stencil = Suppliers.memoize(() -> RunStencil.of(grid, cells, points));
+        sweep = Suppliers.memoize(() -> RunSweep.of(grid, cells, points));
     }
 
-    private Reach(Stencil stencil, long bytesHeld) {
+    private Reach(Sweep sweep, long bytesHeld) {
         this.bytesHeld = bytesHeld;
-        this.stencil = () -> stencil;
+        this.sweep = () -> sweep;
         points = null;
-        unmatched = IntStream.range(0, ROWS).map(row -> Long.bitCount(stencil.unmatched(row))).sum();
+        unmatched = IntStream.range(0, ROWS)
+                .map(row -> Long.bitCount(sweep.unmatched(row)))
+                .sum();
     }
 
     /** Null if the cells have too many partners. */
@@ -47,10 +50,11 @@ final class Reach {
         RectilinearGrid grid = PartnerGrid.gridOf(join);
         return switch (join.match()) {
             case Match.Cell _ -> new Reach(grid, cells.rows(), PointMap.of(grid, layout, 0, 0));
-            case Match.Offset(int rows, int columns) -> new Reach(grid, cells.rows(), PointMap.of(grid, layout, rows, columns));
+            case Match.Offset(int rows, int columns) ->
+                new Reach(grid, cells.rows(), PointMap.of(grid, layout, rows, columns));
             case Match.Window window -> {
-                Stencil stencil = WindowStencil.of(grid, window, cells);
-                yield stencil == null ? null : new Reach(stencil, POINT_BYTES);
+                Sweep sweep = WindowSweep.of(grid, window, cells);
+                yield sweep == null ? null : new Reach(sweep, POINT_BYTES);
             }
             case Match.Nearest _ -> {
                 List<StencilLine> lines = finder.orElseThrow().linesOf(cells);
@@ -63,11 +67,11 @@ final class Reach {
     }
 
     private static @Nullable Reach ofRuns(RectilinearGrid grid, PatchFootprint cells, List<StencilLine> lines) {
-        RunStencil stencil = RunStencil.of(grid, cells.rows(), lines);
-        return stencil == null ? null : new Reach(stencil, stencil.bytesHeld());
+        RunSweep sweep = RunSweep.of(grid, cells.rows(), lines);
+        return sweep == null ? null : new Reach(sweep, sweep.bytesHeld());
     }
 
-    Stencil stencil() {
-        return stencil.get();
+    Sweep sweep() {
+        return sweep.get();
     }
 }

@@ -1,39 +1,42 @@
 package org.trixel.compute.rows;
 
+import static java.util.Objects.requireNonNull;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
-import org.trixel.compute.eval.BoundsFilter;
 import java.util.Comparator;
-import org.trixel.job.expression.Expression;
-import org.trixel.compute.groups.GridGroups;
-import org.trixel.piece.GridPatch;
-import org.trixel.compute.groups.GroupSink;
 import java.util.HashMap;
-import org.trixel.job.Job;
-import org.trixel.job.join.Join;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.job.join.Match;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.trixel.piece.Patch;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PatchFootprint;
+import org.trixel.compute.eval.BoundsFilter;
+import org.trixel.compute.groups.GridGroups;
+import org.trixel.compute.groups.GroupSink;
+import org.trixel.compute.groups.QuantileSettler;
+import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
-import org.trixel.compute.plain.PlainScanner;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.compute.task.RecentValues;
-import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.piece.rows.Slots;
-import org.trixel.compute.stencil.StencilFinder;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import org.trixel.compute.task.TileInput;
 import org.trixel.compute.scan.TileScanner;
-import org.trixel.mesh.Trixel;
 import org.trixel.compute.scan.VisitCursor;
+import org.trixel.compute.sweep.StencilFinder;
+import org.trixel.compute.task.RecentValues;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+import org.trixel.piece.rows.Slots;
 
 /**
  * The fast path for a rectilinear driver whose partners are rectilinear grids too. Every job is the same {@link Walk} down
@@ -43,6 +46,9 @@ import org.trixel.model.work.YieldPoint;
 public final class RowScanner implements TileScanner {
     /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
     public static final long LAYOUT_BYTES = 2 << 20;
+
+    private static final Comparator<PatchFootprint> ROW_BY_ROW =
+            Comparator.comparingInt(PatchFootprint::firstRow).thenComparingInt(PatchFootprint::firstColumn);
 
     @SuppressWarnings("ArrayRecordComponent") // Patches of one piece share the very same array.
     private record Times(long[] stamps, Slots slots) {}
@@ -55,6 +61,7 @@ public final class RowScanner implements TileScanner {
     private final VisitCursor visit;
     private final GridGroups groups;
     private final GroupSink sink;
+    private final Optional<QuantileSettler> settler;
     private final Supplier<PlainScanner> plain;
     private final List<Partner> partners;
     private final List<Optional<StencilFinder>> finders;
@@ -65,7 +72,8 @@ public final class RowScanner implements TileScanner {
     private final Collector[] collectors;
 
     /** Tiles of the same trixel have the same footprints. */
-    private final RecentValues<PatchFootprint, Layout> layouts = new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesHeld());
+    private final RecentValues<PatchFootprint, Layout> layouts =
+            new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesHeld());
 
     private final Map<Times, Schedule> schedules = new HashMap<>();
     private @Nullable Trixel trixel;
@@ -95,6 +103,7 @@ public final class RowScanner implements TileScanner {
         periods = new PeriodFinder(state.chunk());
         visit = new VisitCursor(job, state.chunk());
         groups = new GridGroups(job, state);
+        settler = QuantileSettler.of(state);
         sink = new GroupSink(state);
         plain = Suppliers.memoize(() -> new PlainScanner(job, state));
         partners = job.joins().stream().map(Partner::new).toList();
@@ -114,7 +123,8 @@ public final class RowScanner implements TileScanner {
     }
 
     private static boolean readsDriver(Expression condition) {
-        return condition.contains(part -> part instanceof Expression.Value value && value.join() == Expression.Value.DRIVER);
+        return condition.contains(
+                part -> part instanceof Expression.Value value && value.join() == Expression.Value.DRIVER);
     }
 
     @Override
@@ -132,15 +142,25 @@ public final class RowScanner implements TileScanner {
         Map<PatchFootprint, List<GridPatch>> stacks = new LinkedHashMap<>();
         for (Patch each : patches) {
             GridPatch patch = (GridPatch) each;
-            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>()).add(patch);
+            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>())
+                    .add(patch);
             var _ = scheduleOf(patch);
         }
         List<Patch> declined = new ArrayList<>();
-        stacks.forEach((footprint, stack) -> {
+        settler.ifPresent(QuantileSettler::enterTile);
+        List<PatchFootprint> footprints =
+                stacks.keySet().stream().sorted(ROW_BY_ROW).toList();
+        for (int i = 0; i < footprints.size(); i++) {
+            PatchFootprint footprint = footprints.get(i);
+            List<GridPatch> stack = requireNonNull(stacks.get(footprint));
             if (!tryToScan(footprint, stack)) {
                 declined.addAll(stack);
             }
-        });
+            boolean isLast = i + 1 == footprints.size() || ROW_BY_ROW.compare(footprint, footprints.get(i + 1)) != 0;
+            if (isLast && declined.isEmpty() && settler.isPresent()) {
+                settler.get().leaveRectangle(footprint.firstRow(), footprint.firstColumn());
+            }
+        }
         schedules.clear();
         operands.leaveTile();
         partners.forEach(Partner::leave);
@@ -148,10 +168,12 @@ public final class RowScanner implements TileScanner {
         if (!declined.isEmpty()) {
             plain.get().scan(new TileInput(tile.tile(), declined, tile.partners(), tile.summaries()));
         }
+        settler.ifPresent(QuantileSettler::leaveTile);
     }
 
     private Schedule scheduleOf(GridPatch patch) {
-        return schedules.computeIfAbsent(new Times(patch.stepTimes(), patch.slots()), _ -> new Schedule(patch, periods, partners));
+        return schedules.computeIfAbsent(
+                new Times(patch.stepTimes(), patch.slots()), _ -> new Schedule(patch, periods, partners));
     }
 
     /** Declines patches whose cells have too many partners, in space or in time. */
@@ -162,7 +184,9 @@ public final class RowScanner implements TileScanner {
             }
         }
         YieldPoint.offer();
-        Layout layout = layouts.get(footprint, _ -> new Layout(job, footprint, groups.of(footprint.firstRow(), footprint.firstColumn(), 1), finders));
+        Layout layout = layouts.get(
+                footprint,
+                _ -> new Layout(job, footprint, groups.of(footprint.firstRow(), footprint.firstColumn(), 1), finders));
         if (layout.cellCount == 0 || layout.reaches.size() < partners.size()) {
             return layout.cellCount == 0;
         }

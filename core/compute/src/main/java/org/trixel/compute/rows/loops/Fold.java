@@ -1,6 +1,6 @@
 package org.trixel.compute.rows.loops;
 
-/** How a stencil's loop takes one more value into a result. The extremes pass over NaN. */
+/** How a sweep's loop takes one more value into a result. The extremes pass over NaN. */
 public enum Fold {
     LEAST(Double.POSITIVE_INFINITY),
     GREATEST(Double.NEGATIVE_INFINITY),

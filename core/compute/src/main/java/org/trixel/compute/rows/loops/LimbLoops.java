@@ -1,13 +1,14 @@
 package org.trixel.compute.rows.loops;
 
-import java.util.Arrays;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import java.util.stream.IntStream;
 import static org.trixel.piece.rows.Sheet.LANES;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.trixel.job.join.Reduce;
 import org.trixel.piece.simd.VectorKernels;
 
-/** The loops of a stencil's exact sums, which are in limbs of ints. They take {@code levels} as {@link StencilLoops} do. */
+/** The loops of a sweep's exact sums, which are in limbs of ints. They take {@code levels} as {@link SweepLoops} do. */
 public class LimbLoops {
     @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     private static final VectorKernels<LimbLoops> KERNELS =
@@ -26,7 +27,8 @@ public class LimbLoops {
      * Writes the nearest multiples of a {@link Limbs#magic} number's quantum, for a strip whose levels lie side by side,
      * with 0 for NaN. The strip may be left with the rest. Some other levels are wiped.
      */
-    public void split(double[] strip, double magic, boolean leavesRest, int levels, int wiped, int[] out, int to, int stride) {
+    public void split(
+            double[] strip, double magic, boolean leavesRest, int levels, int wiped, int[] out, int to, int stride) {
         wipe(wiped, out, to, stride);
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
@@ -67,7 +69,8 @@ public class LimbLoops {
     }
 
     /** Writes the sum of the strips at some offsets. */
-    public void add(int[] in, int from, int stride, int[] offsets, int count, int levels, int[] out, int to, int outStride) {
+    public void add(
+            int[] in, int from, int stride, int[] offsets, int count, int levels, int[] out, int to, int outStride) {
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane++) {
@@ -105,15 +108,29 @@ public class LimbLoops {
      * @param first the slot of level 0
      */
     public void finish(
-            Reduce reduce, int[][] totals, double[] units, double[] counts, double times, int[] words, int x, int first, int levels, int among, double[] out, int to) {
+            Reduce reduce,
+            int[][] totals,
+            double[] units,
+            double[] counts,
+            double times,
+            int[] words,
+            int x,
+            int first,
+            int levels,
+            int among,
+            double[] out,
+            int to) {
         for (; levels != 0; levels &= levels - 1) {
             int start = x + STRIDE * Integer.numberOfTrailingZeros(levels);
             int place = to + LANES * RegisterLoops.rank(levels << first, among);
             for (int lane = 0, at = start; lane < LANES; lane++, at++) {
                 double sum = (totals[0][at] * units[0] + totals[1][at] * units[1])
-                        + (totals[2][at] * units[2] + totals[3][at] * units[3]) + 0.0;
+                        + (totals[2][at] * units[2] + totals[3][at] * units[3])
+                        + 0.0;
                 double count = counts[x + lane] * times - totals[4][at];
-                double value = reduce == Reduce.COUNT ? count : count == 0 ? Double.NaN : reduce == Reduce.SUM ? sum : sum / count;
+                double value = reduce == Reduce.COUNT
+                        ? count
+                        : count == 0 ? Double.NaN : reduce == Reduce.SUM ? sum : sum / count;
                 out[place + lane] = (words[x + lane] & (levels & -levels) << first) == 0 ? Double.NaN : value;
             }
         }

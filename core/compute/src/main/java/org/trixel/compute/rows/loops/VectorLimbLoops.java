@@ -1,37 +1,39 @@
 package org.trixel.compute.rows.loops;
 
-import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
-import jdk.incubator.vector.DoubleVector;
-import static org.trixel.compute.rows.loops.Species.HALF;
-import static org.trixel.compute.rows.loops.Species.HALF_INTS;
-import static org.trixel.piece.simd.PreferredSpecies.INTS;
-import jdk.incubator.vector.IntVector;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.L2I;
-import static org.trixel.piece.rows.Sheet.LANES;
-import static org.trixel.piece.simd.PreferredSpecies.LONGS;
-import jdk.incubator.vector.LongVector;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.NE;
-import org.trixel.job.join.Reduce;
+import static org.trixel.compute.rows.loops.Species.HALF;
+import static org.trixel.compute.rows.loops.Species.HALF_INTS;
 import static org.trixel.compute.rows.loops.Species.WIDE;
-
-import static jdk.incubator.vector.VectorOperators.ASHR;
 import static org.trixel.compute.rows.loops.Species.doublesAt;
 import static org.trixel.compute.rows.loops.Species.longsAt;
 import static org.trixel.compute.rows.loops.Species.orMissing;
 import static org.trixel.compute.rows.loops.Species.termsAt;
+import static org.trixel.piece.rows.Sheet.LANES;
+import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
+import static org.trixel.piece.simd.PreferredSpecies.INTS;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import org.trixel.job.join.Reduce;
 
 final class VectorLimbLoops extends LimbLoops {
     @Override
-    public void split(double[] strip, double magic, boolean leavesRest, int levels, int wiped, int[] out, int to, int stride) {
+    public void split(
+            double[] strip, double magic, boolean leavesRest, int levels, int wiped, int[] out, int to, int stride) {
         wipe(wiped, out, to, stride);
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane += HALF) {
                 DoubleVector values = termsAt(strip, level * LANES + lane);
                 DoubleVector rounded = values.add(magic);
-                ((IntVector) rounded.reinterpretAsLongs().convertShape(L2I, HALF_INTS, 0)).intoArray(out, to + level * stride + lane);
+                ((IntVector) rounded.reinterpretAsLongs().convertShape(L2I, HALF_INTS, 0))
+                        .intoArray(out, to + level * stride + lane);
                 if (leavesRest) {
                     values.sub(rounded.sub(magic)).intoArray(strip, level * LANES + lane);
                 }
@@ -46,7 +48,8 @@ final class VectorLimbLoops extends LimbLoops {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane += HALF) {
                 DoubleVector values = DoubleVector.fromArray(DOUBLES, strip, level * LANES + lane);
-                LongVector ones = LongVector.zero(LONGS).blend(1, values.compare(NE, values).cast(LONGS));
+                LongVector ones = LongVector.zero(LONGS)
+                        .blend(1, values.compare(NE, values).cast(LONGS));
                 ((IntVector) ones.convertShape(L2I, HALF_INTS, 0)).intoArray(out, to + level * stride + lane);
             }
         }
@@ -77,7 +80,8 @@ final class VectorLimbLoops extends LimbLoops {
     }
 
     @Override
-    public void add(int[] in, int from, int stride, int[] offsets, int count, int levels, int[] out, int to, int outStride) {
+    public void add(
+            int[] in, int from, int stride, int[] offsets, int count, int levels, int[] out, int to, int outStride) {
         if (count == 3) {
             addThree(in, from + offsets[0], from + offsets[1], from + offsets[2], stride, levels, out, to, outStride);
             return;
@@ -95,7 +99,8 @@ final class VectorLimbLoops extends LimbLoops {
         }
     }
 
-    private static void addThree(int[] in, int first, int second, int third, int stride, int levels, int[] out, int to, int outStride) {
+    private static void addThree(
+            int[] in, int first, int second, int third, int stride, int levels, int[] out, int to, int outStride) {
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane += WIDE) {
@@ -142,7 +147,18 @@ final class VectorLimbLoops extends LimbLoops {
 
     @Override
     public void finish(
-            Reduce reduce, int[][] totals, double[] units, double[] counts, double times, int[] words, int x, int first, int levels, int among, double[] out, int to) {
+            Reduce reduce,
+            int[][] totals,
+            double[] units,
+            double[] counts,
+            double times,
+            int[] words,
+            int x,
+            int first,
+            int levels,
+            int among,
+            double[] out,
+            int to) {
         int[] lowest = totals[0];
         int[] missing = totals[4];
         double unit = units[0];
@@ -157,7 +173,9 @@ final class VectorLimbLoops extends LimbLoops {
                 if (hasTwo) {
                     values = values.add(doublesAt(totals[1], at).mul(units[1]));
                     if (hasMore) {
-                        values = values.add(doublesAt(totals[2], at).mul(units[2]).add(doublesAt(totals[3], at).mul(units[3])));
+                        values = values.add(doublesAt(totals[2], at)
+                                .mul(units[2])
+                                .add(doublesAt(totals[3], at).mul(units[3])));
                     }
                 }
                 DoubleVector present = all.sub(doublesAt(missing, at));
@@ -168,7 +186,8 @@ final class VectorLimbLoops extends LimbLoops {
                 } else {
                     values = present;
                 }
-                orMissing(values, kept, left & -left).intoArray(out, to + lane + LANES * RegisterLoops.rank(left, among));
+                orMissing(values, kept, left & -left)
+                        .intoArray(out, to + lane + LANES * RegisterLoops.rank(left, among));
             }
         }
     }

@@ -1,23 +1,23 @@
 package org.trixel.compute.rows.loops;
 
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.job.join.Reduce;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
  * The loops that bring partners' values to driving cells. Each works on one strip of 16 doubles, at some {@code levels}:
  * a bit for each, of which number {@code n} lies {@code n} strides on.
  */
-public class StencilLoops {
+public class SweepLoops {
     @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
-    private static final VectorKernels<StencilLoops> KERNELS =
-            new VectorKernels<>(new StencilLoops(), () -> new VectorStencilLoops(), StencilLoops::warmUpTask);
+    private static final VectorKernels<SweepLoops> KERNELS =
+            new VectorKernels<>(new SweepLoops(), () -> new VectorSweepLoops(), SweepLoops::warmUpTask);
 
-    StencilLoops() {}
+    SweepLoops() {}
 
-    public static StencilLoops best() {
+    public static SweepLoops best() {
         return KERNELS.best();
     }
 
@@ -33,14 +33,25 @@ public class StencilLoops {
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0, at = to + stride * level; lane < LANES; lane++, at++) {
-                out[at] = (lanes >>> lane & 1) != 0 ? in[from + level * LANES + lane] : (kept >>> level & 1) != 0 ? out[at] : 0;
+                out[at] = (lanes >>> lane & 1) != 0
+                        ? in[from + level * LANES + lane]
+                        : (kept >>> level & 1) != 0 ? out[at] : 0;
             }
         }
     }
 
     /** Writes an extreme of the strips at some offsets. */
     public void fold(
-            Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] offsets,
+            int count,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane++) {
@@ -58,14 +69,46 @@ public class StencilLoops {
      * negative, and one for which an offset other than 0 reaches its end.
      */
     public void pick(
-            Fold fold, double[] in, int from, int stride, int[] places, int[] ends, int offset, int x, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] places,
+            int[] ends,
+            int offset,
+            int x,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (int lane = 0; lane < LANES; lane++) {
-            pickOne(fold, in, from, stride, places[x + lane], ends[x + lane], offset, levels, out, to + lane, outStride);
+            pickOne(
+                    fold,
+                    in,
+                    from,
+                    stride,
+                    places[x + lane],
+                    ends[x + lane],
+                    offset,
+                    levels,
+                    out,
+                    to + lane,
+                    outStride);
         }
     }
 
     static void pickOne(
-            Fold fold, double[] in, int from, int stride, int place, int end, int offset, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int place,
+            int end,
+            int offset,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (; levels != 0 && place >= 0 && (offset == 0 || place + offset < end); levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             int at = to + outStride * level;
@@ -83,7 +126,7 @@ public class StencilLoops {
         }
     }
 
-    private static Runnable warmUpTask(StencilLoops loops) {
+    private static Runnable warmUpTask(SweepLoops loops) {
         double[] values = new double[16 * LANES];
         int[] near = IntStream.range(0, LANES).map(lane -> lane / 2 - 1).toArray();
         int[] far = IntStream.range(0, LANES).map(lane -> 3 * lane).toArray();

@@ -1,30 +1,30 @@
 package org.trixel.compute.rows;
 
-import org.trixel.compute.rows.loops.LimbLoops;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
 
 import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.compute.rows.loops.Fold;
-import org.trixel.model.dataset.GridExtents;
 import java.util.stream.IntStream;
-import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.job.join.Match;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PatchFootprint;
+import org.trixel.compute.rows.loops.Fold;
+import org.trixel.compute.rows.loops.LimbLoops;
+import org.trixel.compute.rows.loops.SweepLoops;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.compute.rows.loops.StencilLoops;
 
 /** The same box of rows and columns round every cell. It is swept down the columns, and then along the row. */
-final class WindowStencil implements Stencil {
+final class WindowSweep implements Sweep {
     private final long[] cells;
     private final int firstRow;
     private final int gridRows;
     private final int rows;
-    private final CanvasColumns columns;
+    private final RingColumns columns;
 
-    /** The canvas's column at which the box of the patch's first column starts. */
+    /** The ring's column at which the box of the patch's first column starts. */
     private final int start;
 
     private final int[] across;
@@ -33,16 +33,17 @@ final class WindowStencil implements Stencil {
     private final double[] counts = new double[COLUMNS];
 
     /** Null if it would be too large, or meet itself round the globe. */
-    static @Nullable WindowStencil of(RectilinearGrid grid, Match.Window window, PatchFootprint cells) {
+    static @Nullable WindowSweep of(RectilinearGrid grid, Match.Window window, PatchFootprint cells) {
         int rows = Math.min(window.rows(), grid.rows());
         int columns = Math.min(window.columns(), grid.columns());
         boolean wraps = GridExtents.of(grid).wraps();
-        return (2L * rows + 1) * (COLUMNS + 2L * columns) > Canvas.MAX_CELLS || (wraps && 2 * columns >= grid.columns())
+        return (2L * rows + 1) * (COLUMNS + 2L * columns) > RowRing.MAX_CELLS
+                        || (wraps && 2 * columns >= grid.columns())
                 ? null
-                : new WindowStencil(grid, rows, columns, cells, wraps);
+                : new WindowSweep(grid, rows, columns, cells, wraps);
     }
 
-    private WindowStencil(RectilinearGrid grid, int rows, int reach, PatchFootprint footprint, boolean wraps) {
+    private WindowSweep(RectilinearGrid grid, int rows, int reach, PatchFootprint footprint, boolean wraps) {
         this.rows = rows;
         cells = footprint.rows();
         firstRow = footprint.firstRow();
@@ -50,14 +51,15 @@ final class WindowStencil implements Stencil {
         long any = Arrays.stream(cells).reduce(0, (some, others) -> some | others);
         int from = Long.numberOfTrailingZeros(any) & -LANES;
         int to = COLUMNS - (Long.numberOfLeadingZeros(any) & -LANES);
-        columns = CanvasColumns.between(grid, footprint.firstColumn() + from - reach, footprint.firstColumn() + to + reach, wraps);
+        columns = RingColumns.between(
+                grid, footprint.firstColumn() + from - reach, footprint.firstColumn() + to + reach, wraps);
         start = footprint.firstColumn() - reach - columns.origin();
         across = IntStream.rangeClosed(0, 2 * reach).toArray();
         down = new int[2 * rows + 1];
     }
 
     @Override
-    public CanvasColumns columns() {
+    public RingColumns columns() {
         return columns;
     }
 
@@ -128,12 +130,12 @@ final class WindowStencil implements Stencil {
     }
 
     @Override
-    public boolean isCovered(Canvas canvas, int row) {
+    public boolean isCovered(RowRing ring, int row) {
         for (long left = cells[row]; left != 0; left &= left + Long.lowestOneBit(left)) {
             int x = Long.numberOfTrailingZeros(left);
             int end = start + x + Long.numberOfTrailingZeros(~(left >>> x)) + across.length - 1;
             for (int other = first(row); other < end(row); other++) {
-                if (!Canvas.covers(canvas.row(other), start + x, end)) {
+                if (!RowRing.covers(ring.row(other), start + x, end)) {
                     return false;
                 }
             }
@@ -142,38 +144,49 @@ final class WindowStencil implements Stencil {
     }
 
     @Override
-    public void sum(Canvas canvas, int[] plane, int row, int[] levels, int[] scratch, int[] out) {
+    public void sum(RowRing ring, int[] plane, int row, int[] levels, int[] scratch, int[] out) {
         LimbLoops loops = LimbLoops.best();
-        int height = findRows(canvas, row);
-        for (int other = 0, x = 0; other < canvas.strips; other++, x += LANES) {
-            loops.add(plane, x, canvas.stride, down, height, levelsOf(other, levels), scratch, x, canvas.stride);
+        int height = findRows(ring, row);
+        for (int other = 0, x = 0; other < ring.strips; other++, x += LANES) {
+            loops.add(plane, x, ring.stride, down, height, levelsOf(other, levels), scratch, x, ring.stride);
         }
         for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
-            loops.add(scratch, start + x, canvas.stride, across, across.length, levels[strip], out, x, LimbLoops.STRIDE);
+            loops.add(scratch, start + x, ring.stride, across, across.length, levels[strip], out, x, LimbLoops.STRIDE);
         }
     }
 
     @Override
-    public void fold(Fold fold, Canvas canvas, int row, int[] levels, double[] scratch, double[] out) {
-        StencilLoops loops = StencilLoops.best();
-        int height = findRows(canvas, row);
-        for (int other = 0, x = 0; other < canvas.strips; other++, x += LANES) {
-            loops.fold(fold, canvas.values, x, canvas.stride, down, height, levelsOf(other, levels), scratch, x, canvas.stride);
+    public void fold(Fold fold, RowRing ring, int row, int[] levels, double[] scratch, double[] out) {
+        SweepLoops loops = SweepLoops.best();
+        int height = findRows(ring, row);
+        for (int other = 0, x = 0; other < ring.strips; other++, x += LANES) {
+            loops.fold(
+                    fold, ring.values, x, ring.stride, down, height, levelsOf(other, levels), scratch, x, ring.stride);
         }
         for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
-            loops.fold(fold, scratch, start + x, canvas.stride, across, across.length, levels[strip], out, x, LimbLoops.STRIDE);
+            loops.fold(
+                    fold,
+                    scratch,
+                    start + x,
+                    ring.stride,
+                    across,
+                    across.length,
+                    levels[strip],
+                    out,
+                    x,
+                    LimbLoops.STRIDE);
         }
     }
 
     /** Returns how many there are. */
-    private int findRows(Canvas canvas, int row) {
+    private int findRows(RowRing ring, int row) {
         for (int other = first(row); other < end(row); other++) {
-            down[other - first(row)] = canvas.row(other).start;
+            down[other - first(row)] = ring.row(other).start;
         }
         return end(row) - first(row);
     }
 
-    /** Those of one of the canvas's strips that the driving strips want. */
+    /** Those of one of the ring's strips that the driving strips want. */
     private int levelsOf(int other, int[] levels) {
         int wanted = 0;
         for (int strip = 0; strip < STRIPS; strip++) {

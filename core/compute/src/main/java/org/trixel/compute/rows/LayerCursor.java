@@ -1,20 +1,21 @@
 package org.trixel.compute.rows;
 
+import static java.util.Objects.requireNonNull;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.piece.GridPatch;
 import static org.trixel.piece.rows.Sheet.LANES;
+
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.piece.GridPatch;
 import org.trixel.piece.RowBuffer;
 import org.trixel.piece.rows.RowSource;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.compute.rows.loops.WordLoops;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Reads one layer of a patch in step with a {@link Line}. It does nothing until it is asked, so a layer that the filter
  * makes unnecessary is never read, and a line is decoded only at the slots that it still keeps by then.
  */
-final class StoredLayer implements Operand {
+final class LayerCursor implements Operand {
     private static final int[] NO_GAPS = new int[STRIPS];
 
     private final Line line;
@@ -27,9 +28,10 @@ final class StoredLayer implements Operand {
     private int steps;
     private boolean isStarted;
     private long movedStamp;
+    private long validStamp;
     private long decodedStamp;
 
-    StoredLayer(Line line) {
+    LayerCursor(Line line) {
         this.line = line;
     }
 
@@ -55,7 +57,8 @@ final class StoredLayer implements Operand {
 
     RowSource source() {
         if (source == null) {
-            source = requireNonNull(patch).rows(layer, Integer.compress(steps, patch.slots().visible()), buffer);
+            source = requireNonNull(patch)
+                    .rows(layer, Integer.compress(steps, patch.slots().visible()), buffer);
             decoded.codings = source.codings();
         }
         return source;
@@ -68,15 +71,25 @@ final class StoredLayer implements Operand {
 
     @Override
     public int[] valid() {
-        if (movedStamp != line.stamp) {
-            if (!isStarted) {
-                source().start(decoded.sheet, 0);
-                isStarted = true;
-            }
-            source().moveTo(line.number, decoded.valid);
-            movedStamp = line.stamp;
+        if (validStamp != line.stamp) {
+            atLine().findValid(decoded.valid);
+            validStamp = line.stamp;
         }
         return decoded.valid;
+    }
+
+    /** The source, at the current line. */
+    RowSource atLine() {
+        RowSource rows = source();
+        if (movedStamp != line.stamp) {
+            if (!isStarted) {
+                rows.start(decoded.sheet, 0);
+                isStarted = true;
+            }
+            rows.moveTo(line.number);
+            movedStamp = line.stamp;
+        }
+        return rows;
     }
 
     /** Those of some of the patch's cells that have values: the very same words, or else these others. */
@@ -90,9 +103,8 @@ final class StoredLayer implements Operand {
 
     DecodedLine decode() {
         if (decodedStamp != line.stamp) {
-            var _ = valid();
             System.arraycopy(line.live, 0, decoded.live, 0, STRIPS);
-            source().decode(decoded.live);
+            atLine().decode(decoded.live);
             decodedStamp = line.stamp;
         }
         return decoded;

@@ -1,35 +1,36 @@
 package org.trixel.compute.rows;
 
-import java.util.stream.IntStream;
-import org.trixel.compute.rows.loops.LimbLoops;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.compute.rows.loops.Fold;
-import com.google.common.primitives.Ints;
-import static org.trixel.piece.rows.Sheet.LANES;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.model.dataset.RectilinearGrid;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.compute.stencil.StencilLine;
-import org.trixel.compute.rows.loops.StencilLoops;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.rows.loops.Fold;
+import org.trixel.compute.rows.loops.LimbLoops;
+import org.trixel.compute.rows.loops.SweepLoops;
+import org.trixel.compute.sweep.StencilLine;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /**
  * Partners that lie in runs along the partner's rows, a run for each driving column: those of {@code radius}, and the
  * single ones of other matches. A run's sum is the difference of two prefix sums, so a longer one costs no more.
  */
-final class RunStencil implements Stencil {
-    /** In the canvas's columns. Both ends are negative for a column that has no run here. */
+final class RunSweep implements Sweep {
+    /** In the ring's columns. Both ends are negative for a column that has no run here. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
     private record Runs(int partnerRow, int[] from, int[] to, int longest) {}
 
     private final long[] cells;
-    private final CanvasColumns columns;
-    private final List<List<Runs>> byRow = Stream.<List<Runs>>generate(ArrayList::new).limit(ROWS).toList();
+    private final RingColumns columns;
+    private final List<List<Runs>> byRow =
+            Stream.<List<Runs>>generate(ArrayList::new).limit(ROWS).toList();
     private final int[][] partnerRows = new int[ROWS][];
     private final double[][] counts = new double[ROWS][];
     private final long[] unmatched;
@@ -43,31 +44,31 @@ final class RunStencil implements Stencil {
     private int maxTerms;
     private int arrays;
 
-    private RunStencil(long[] cells, CanvasColumns columns) {
+    private RunSweep(long[] cells, RingColumns columns) {
         this.cells = cells;
         this.columns = columns;
         unmatched = cells.clone();
         Arrays.fill(firstStrips, columns.strips());
     }
 
-    static RunStencil of(RectilinearGrid grid, long[] cells, PointMap map) {
+    static RunSweep of(RectilinearGrid grid, long[] cells, PointMap map) {
         int[] from = new int[COLUMNS];
-        RunStencil stencil = new RunStencil(cells, CanvasColumns.around(grid, map.columns, from));
+        RunSweep sweep = new RunSweep(cells, RingColumns.around(grid, map.columns, from));
         int[] to = Arrays.stream(from).map(place -> place < 0 ? -1 : place + 1).toArray();
-        long matched = stencil.reach(from, to);
-        stencil.shift = from[0];
-        stencil.isShifted = IntStream.range(0, COLUMNS).allMatch(x -> from[0] >= 0 && from[x] == from[0] + x);
+        long matched = sweep.reach(from, to);
+        sweep.shift = from[0];
+        sweep.isShifted = IntStream.range(0, COLUMNS).allMatch(x -> from[0] >= 0 && from[x] == from[0] + x);
         for (int row = 0; row < ROWS; row++) {
             if (map.rows[row] != PointMap.OUTSIDE) {
-                stencil.byRow.get(row).add(new Runs(map.rows[row], from, to, 1));
-                stencil.unmatched[row] &= ~matched;
+                sweep.byRow.get(row).add(new Runs(map.rows[row], from, to, 1));
+                sweep.unmatched[row] &= ~matched;
             }
         }
-        return stencil.finish();
+        return sweep.finish();
     }
 
     /** Null if it would be too large. */
-    static @Nullable RunStencil of(RectilinearGrid grid, long[] cells, List<StencilLine> lines) {
+    static @Nullable RunSweep of(RectilinearGrid grid, long[] cells, List<StencilLine> lines) {
         int least = Integer.MAX_VALUE;
         int end = Integer.MIN_VALUE;
         for (StencilLine line : lines) {
@@ -77,14 +78,15 @@ final class RunStencil implements Stencil {
                 end = line.from()[x] < line.to()[x] ? Math.max(end, line.to()[x]) : end;
             }
         }
-        if (lines.size() > StencilLine.MAX_LINES || (long) end - least > Canvas.MAX_CELLS) {
+        if (lines.size() > StencilLine.MAX_LINES || (long) end - least > RowRing.MAX_CELLS) {
             return null;
         }
         // A run's sum needs the prefix sum before it.
-        RunStencil stencil = new RunStencil(
-                cells, least < end ? CanvasColumns.between(grid, least - 1, end, true) : CanvasColumns.between(grid, 0, 1, true));
-        lines.forEach(stencil::add);
-        return stencil.finish().depth * (long) stencil.columns.strips() * LANES > Canvas.MAX_CELLS ? null : stencil;
+        RunSweep sweep = new RunSweep(
+                cells,
+                least < end ? RingColumns.between(grid, least - 1, end, true) : RingColumns.between(grid, 0, 1, true));
+        lines.forEach(sweep::add);
+        return sweep.finish().depth * (long) sweep.columns.strips() * LANES > RowRing.MAX_CELLS ? null : sweep;
     }
 
     private void add(StencilLine line) {
@@ -117,7 +119,7 @@ final class RunStencil implements Stencil {
         return matched;
     }
 
-    private RunStencil finish() {
+    private RunSweep finish() {
         for (int row = 0; row < ROWS; row++) {
             List<Runs> lines = byRow.get(row);
             partnerRows[row] = new int[lines.size()];
@@ -129,7 +131,9 @@ final class RunStencil implements Stencil {
                 endPartnerRow = Math.max(endPartnerRow, partnerRows[row][i] + 1);
             }
             maxTerms = Math.max(maxTerms, terms);
-            depth = lines.isEmpty() ? depth : Math.max(depth, Ints.max(partnerRows[row]) - Ints.min(partnerRows[row]) + 1);
+            depth = lines.isEmpty()
+                    ? depth
+                    : Math.max(depth, Ints.max(partnerRows[row]) - Ints.min(partnerRows[row]) + 1);
         }
         return this;
     }
@@ -139,7 +143,7 @@ final class RunStencil implements Stencil {
     }
 
     @Override
-    public CanvasColumns columns() {
+    public RingColumns columns() {
         return columns;
     }
 
@@ -202,15 +206,15 @@ final class RunStencil implements Stencil {
     }
 
     @Override
-    public boolean isCovered(Canvas canvas, int row) {
+    public boolean isCovered(RowRing ring, int row) {
         for (Runs runs : byRow.get(row)) {
-            Canvas.Row other = canvas.row(runs.partnerRow);
+            RowRing.Row other = ring.row(runs.partnerRow);
             for (int strip = 0; strip < STRIPS; strip++) {
                 long left = cells[row] & 0xffffL << strip * LANES;
-                left = Canvas.covers(other, firstStrips[strip] * LANES, endStrips[strip] * LANES) ? 0 : left;
+                left = RowRing.covers(other, firstStrips[strip] * LANES, endStrips[strip] * LANES) ? 0 : left;
                 for (; left != 0; left &= left - 1) {
                     int x = Long.numberOfTrailingZeros(left);
-                    if (runs.from[x] >= 0 && !Canvas.covers(other, runs.from[x], runs.to[x])) {
+                    if (runs.from[x] >= 0 && !RowRing.covers(other, runs.from[x], runs.to[x])) {
                         return false;
                     }
                 }
@@ -230,30 +234,42 @@ final class RunStencil implements Stencil {
     }
 
     @Override
-    public void sum(Canvas canvas, int[] plane, int row, int[] levels, int[] scratch, int[] out) {
+    public void sum(RowRing ring, int[] plane, int row, int[] levels, int[] scratch, int[] out) {
         LimbLoops loops = LimbLoops.best();
         for (int strip = 0; strip < STRIPS; strip++) {
             loops.wipe(levels[strip], out, strip * LANES, LimbLoops.STRIDE);
         }
         for (Runs runs : byRow.get(row)) {
-            int start = canvas.row(runs.partnerRow).start;
+            int start = ring.row(runs.partnerRow).start;
             for (int strip = 0; strip < STRIPS; strip++) {
                 if (levels[strip] != 0) {
-                    loops.addRuns(plane, start, canvas.stride, runs.from, runs.to, strip * LANES, levels[strip], out);
+                    loops.addRuns(plane, start, ring.stride, runs.from, runs.to, strip * LANES, levels[strip], out);
                 }
             }
         }
     }
 
     @Override
-    public void fold(Fold fold, Canvas canvas, int row, int[] levels, double[] scratch, double[] out) {
-        StencilLoops loops = StencilLoops.best();
+    public void fold(Fold fold, RowRing ring, int row, int[] levels, double[] scratch, double[] out) {
+        SweepLoops loops = SweepLoops.best();
         for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
             loops.fill(fold.identity, levels[strip], out, x, LimbLoops.STRIDE);
             for (Runs runs : levels[strip] == 0 ? List.<Runs>of() : byRow.get(row)) {
-                int start = canvas.row(runs.partnerRow).start;
+                int start = ring.row(runs.partnerRow).start;
                 for (int offset = 0; offset < runs.longest; offset++) {
-                    loops.pick(fold, canvas.values, start, canvas.stride, runs.from, runs.to, offset, x, levels[strip], out, x, LimbLoops.STRIDE);
+                    loops.pick(
+                            fold,
+                            ring.values,
+                            start,
+                            ring.stride,
+                            runs.from,
+                            runs.to,
+                            offset,
+                            x,
+                            levels[strip],
+                            out,
+                            x,
+                            LimbLoops.STRIDE);
                 }
             }
         }

@@ -1,24 +1,25 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import static org.trixel.piece.rows.Sheet.LANES;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
+import org.trixel.compute.rows.loops.SweepLoops;
 import org.trixel.job.join.Reduce;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import org.trixel.piece.rows.Slots;
-import org.trixel.compute.rows.loops.StencilLoops;
 
 /**
  * A ring of the partner's rows that one driving row looks into, as doubles or as {@link LimbPlanes}. A row has all {@link
- * StepMap levels}, {@link #stride} apart, and a level has all {@link CanvasColumns}. Only entries that are not zero are
+ * StepMap levels}, {@link #stride} apart, and a level has all {@link RingColumns}. Only entries that are not zero are
  * written, and wiped again.
  */
-final class Canvas {
-    /** A stencil that needs a larger ring is left to the general path. */
+final class RowRing {
+    /** A sweep that needs a larger ring is left to the general path. */
     static final int MAX_CELLS = 1 << 14;
 
     private static final int FULL = (1 << LANES) - 1;
@@ -43,7 +44,7 @@ final class Canvas {
     private final PartnerReaders readers;
     private final List<Row> rows = new ArrayList<>();
 
-    /** One strip of the canvas before it is split into limbs, and one of the partner with a strip to spare on each side. */
+    /** One strip of the ring before it is split into limbs, and one of the partner with a strip to spare on each side. */
     private final double[] whole = new double[Slots.MAX * LANES];
 
     private final double[] share = new double[(Slots.MAX + 2) * LANES];
@@ -53,7 +54,7 @@ final class Canvas {
 
     private int[] stripsOfBlock = {};
     private int blockRow;
-    private CanvasColumns.Piece[] pieces = {};
+    private RingColumns.Piece[] pieces = {};
     private int[] numbers = {};
     private int layer;
     private int depth;
@@ -69,23 +70,24 @@ final class Canvas {
     int strips;
     int stride;
 
-    Canvas(Partner partner, PartnerReaders readers) {
+    RowRing(Partner partner, PartnerReaders readers) {
         this.partner = partner;
         this.readers = readers;
         partner.onLeaving(() -> Arrays.fill(blocks, null));
     }
 
     /** @param reduce how the values will be reduced, if at all */
-    void enter(Stencil stencil, StepMap steps, int nextLayer, @Nullable Reduce reduce) {
-        enter(stencil.columns());
-        depth = stencil.depth();
+    void enter(Sweep sweep, StepMap steps, int nextLayer, @Nullable Reduce reduce) {
+        enter(sweep.columns());
+        depth = sweep.depth();
         numbers = steps.numbers;
         levels = steps.levels;
         layer = nextLayer;
         blockRow = -1;
         int size = depth * rowSize() + LANES;
-        hasLimbs = reduce != null && reduce != Reduce.MIN && reduce != Reduce.MAX && tryLimbs(stencil, steps, reduce, size);
-        addsUp = hasLimbs && stencil.needsPrefixes();
+        hasLimbs =
+                reduce != null && reduce != Reduce.MIN && reduce != Reduce.MAX && tryLimbs(sweep, steps, reduce, size);
+        addsUp = hasLimbs && sweep.needsPrefixes();
         values = Scratch.withRoom(values, hasLimbs ? 0 : size);
         for (int i = 0; i < depth; i++) {
             if (i == rows.size()) {
@@ -102,8 +104,8 @@ final class Canvas {
         }
     }
 
-    private void enter(CanvasColumns columns) {
-        pieces = columns.pieces().toArray(CanvasColumns.Piece[]::new);
+    private void enter(RingColumns columns) {
+        pieces = columns.pieces().toArray(RingColumns.Piece[]::new);
         strips = columns.strips();
         // An odd number of strips spreads the levels over the cache, and one more has a prefix sum's last.
         stride = (strips + 1 | 1) * LANES;
@@ -118,11 +120,11 @@ final class Canvas {
         }
     }
 
-    /** Opens all the patches that the stencil may look into, for the bounds of their values. */
-    private boolean tryLimbs(Stencil stencil, StepMap steps, Reduce reduce, int size) {
+    /** Opens all the patches that the sweep may look into, for the bounds of their values. */
+    private boolean tryLimbs(Sweep sweep, StepMap steps, Reduce reduce, int size) {
         ValueSpan span = ValueSpan.EMPTY;
         boolean mayHaveMissing = false;
-        for (int row = stencil.firstPartnerRow() & -ROWS; row < stencil.endPartnerRow(); row += ROWS) {
+        for (int row = sweep.firstPartnerRow() & -ROWS; row < sweep.endPartnerRow(); row += ROWS) {
             findBlocks(row);
             for (int i = 0; i < pieces.length; i++) {
                 mayHaveMissing |= pieces[i].column() < 0;
@@ -133,9 +135,13 @@ final class Canvas {
                 }
             }
         }
-        int times = Arrays.stream(steps.levelsOfStep).map(Integer::bitCount).max().orElseThrow();
+        int times =
+                Arrays.stream(steps.levelsOfStep).map(Integer::bitCount).max().orElseThrow();
         return limbs.tryToEnter(
-                reduce == Reduce.COUNT ? ValueSpan.EMPTY : span, stencil.maxTerms() * Math.max(1, times), mayHaveMissing, size);
+                reduce == Reduce.COUNT ? ValueSpan.EMPTY : span,
+                sweep.maxTerms() * Math.max(1, times),
+                mayHaveMissing,
+                size);
     }
 
     int rowSize() {
@@ -176,7 +182,7 @@ final class Canvas {
             if (hasLimbs) {
                 limbs.paint(whole, row.live[strip], stale, row.gaps[strip], staleGaps, to, stride);
             } else if ((stale & ~row.live[strip]) != 0) {
-                StencilLoops.best().fill(0, stale & ~row.live[strip], values, to, stride);
+                SweepLoops.best().fill(0, stale & ~row.live[strip], values, to, stride);
             }
             anyLive |= row.live[strip];
             anyGaps |= row.gaps[strip];
@@ -187,9 +193,9 @@ final class Canvas {
     }
 
     private void load(Row row, int number, double[] out, int to, int outStride) {
-        CanvasColumns.Piece piece = pieces[number];
+        RingColumns.Piece piece = pieces[number];
         if (piece.column() < 0) {
-            StencilLoops.best().fill(Double.NaN, levels, share, LANES, LANES);
+            SweepLoops.best().fill(Double.NaN, levels, share, LANES, LANES);
             merge(row, piece, piece.lanes(), levels, out, to, outStride);
             row.gaps[piece.strip()] = levels;
             row.covered[piece.strip()] |= piece.lanes();
@@ -225,13 +231,13 @@ final class Canvas {
     }
 
     /** Those of a piece's lanes that a row bitmap of its block has. */
-    private static int lanesOf(CanvasColumns.Piece piece, long cells) {
+    private static int lanesOf(RingColumns.Piece piece, long cells) {
         return Integer.rotateRight((char) (cells >>> piece.column()), piece.shift()) & piece.lanes();
     }
 
-    /** Brings some lanes of the partner's strip into the canvas's. Levels that are new to that are zero elsewhere. */
-    private void merge(Row row, CanvasColumns.Piece piece, int lanes, int written, double[] out, int to, int outStride) {
-        StencilLoops.best().blend(share, LANES, lanes, written, row.live[piece.strip()], out, to, outStride);
+    /** Brings some lanes of the partner's strip into the ring's. Levels that are new to that are zero elsewhere. */
+    private void merge(Row row, RingColumns.Piece piece, int lanes, int written, double[] out, int to, int outStride) {
+        SweepLoops.best().blend(share, LANES, lanes, written, row.live[piece.strip()], out, to, outStride);
         row.live[piece.strip()] |= written;
     }
 

@@ -1,16 +1,14 @@
 package org.trixel.compute.rows;
 
-import static org.trixel.piece.GridPatch.COLUMNS;
 import org.trixel.compute.rows.loops.Fold;
-import static org.trixel.piece.rows.Sheet.LANES;
 
-/** Where the partners of one driving patch's cells lie in a {@link Canvas}, and how to sweep over them. */
-sealed interface Stencil permits RunStencil, WindowStencil {
+/** Where the partners of one driving patch's cells lie in a {@link RowRing}, and how to sweep over them. */
+sealed interface Sweep permits RunSweep, WindowSweep {
     interface PartnerAction {
         void accept(int partnerRow, int column);
     }
 
-    CanvasColumns columns();
+    RingColumns columns();
 
     /** No driving row's partners span more rows. */
     int depth();
@@ -29,21 +27,21 @@ sealed interface Stencil permits RunStencil, WindowStencil {
     /** The partner's rows that a driving row looks into. */
     int[] partnerRows(int row);
 
-    /** The first of the canvas's strips that a driving strip looks into, and the one after the last. */
+    /** The first of the ring's strips that a driving strip looks into, and the one after the last. */
     int firstStrip(int strip);
 
     int endStrip(int strip);
 
-    /** How many partners each column of a row has, counting any that the canvas holds as missing. */
+    /** How many partners each column of a row has, counting any that the ring holds as missing. */
     double[] counts(int row);
 
     /** The cells of a row that have none. */
     long unmatched(int row);
 
     /** Whether the tile has the partners of all of a row's cells. */
-    boolean isCovered(Canvas canvas, int row);
+    boolean isCovered(RowRing ring, int row);
 
-    /** Whether each cell of a row with partners has just one, {@link #shift} columns along in the canvas. */
+    /** Whether each cell of a row with partners has just one, {@link #shift} columns along in the ring. */
     default boolean isShifted() {
         return false;
     }
@@ -55,14 +53,14 @@ sealed interface Stencil permits RunStencil, WindowStencil {
     /**
      * Sums the partners of a row's cells, level by level. The totals are {@link LimbLoops#STRIDE} apart.
      *
-     * @param plane one of the canvas's
+     * @param plane one of the ring's
      * @param levels those that each strip wants
-     * @param scratch has room for a row of the canvas
+     * @param scratch has room for a row of the ring
      */
-    void sum(Canvas canvas, int[] plane, int row, int[] levels, int[] scratch, int[] out);
+    void sum(RowRing ring, int[] plane, int row, int[] levels, int[] scratch, int[] out);
 
-    /** Likewise, it folds the canvas's values. */
-    void fold(Fold fold, Canvas canvas, int row, int[] levels, double[] scratch, double[] out);
+    /** Likewise, it folds the ring's values. */
+    void fold(Fold fold, RowRing ring, int row, int[] levels, double[] scratch, double[] out);
 
     void forEachPartner(int row, int x, PartnerAction action);
 }
