@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.groups.BandGroups;
-import org.trixel.compute.sweep.StencilFinder;
+import org.trixel.compute.stencil.StencilFinder;
 import org.trixel.job.Job;
 import org.trixel.model.dataset.RectilinearGrid;
 

@@ -24,7 +24,7 @@ import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.scan.VisitCursor;
-import org.trixel.compute.sweep.StencilFinder;
+import org.trixel.compute.stencil.StencilFinder;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
