@@ -97,7 +97,7 @@ final class Partner {
     void enter(TileInput input) {
         List<Patch> all = input.partners().getOrDefault(join.alias(), List.of());
         PartnerSteps numbered = new PartnerSteps(join.eligibility(), all);
-        Map<long[], int[]> numbers = new IdentityHashMap<>();
+        IdentityHashMap<long[], int[]> numbers = new IdentityHashMap<>();
         for (Patch each : all) {
             GridPatch patch = (GridPatch) each;
             patches.computeIfAbsent(blockOf(patch.firstRow(), patch.firstColumn()), _ -> new ArrayList<>())

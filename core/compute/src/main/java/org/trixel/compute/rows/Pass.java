@@ -3,7 +3,6 @@ package org.trixel.compute.rows;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.rows.Slots;
 
@@ -35,7 +34,7 @@ final class Pass {
     final int[] categories = new int[Slots.MAX];
 
     /** The values by slot of formulas that are the same for all cells of a step. */
-    final Map<Expression, double[]> uniforms = new IdentityHashMap<>(0);
+    final IdentityHashMap<Expression, double[]> uniforms = new IdentityHashMap<>(0);
 
     Pass(Slots slots, int[] layers) {
         this.slots = slots;
