@@ -36,6 +36,8 @@ final class CodeCollector implements Collector {
     private final GroupSink sink;
     private final List<Term> terms = new ArrayList<>();
     private final int[] valid = new int[COLUMNS];
+    private LayerCursor[] cursors = {};
+    private CodeMoments[] totals = {};
     private double constant;
 
     /** The line's cells that count. */
@@ -89,9 +91,8 @@ final class CodeCollector implements Collector {
             return;
         }
         words = walk.line.keep;
-        for (int i = 0; i < terms.size(); i++) {
-            words = ((LayerCursor) terms.get(i).operand.get()).keptOf(words, valid);
-        }
+        words = cursors[0].keptOf(words, valid);
+        words = cursors.length == 1 ? words : cursors[1].keptOf(words, valid);
     }
 
     private boolean tryToEnter() {
@@ -107,9 +108,11 @@ final class CodeCollector implements Collector {
             greatest += term.totals.greatest;
             quantum = Math.min(quantum, term.totals.quantum);
         }
-        if (counts.length < walk.pass.classes * COLUMNS) {
-            counts = new int[walk.pass.classes * COLUMNS];
-        }
+        cursors = new LayerCursor[terms.size()];
+        totals = new CodeMoments[terms.size()];
+        Arrays.setAll(cursors, term -> (LayerCursor) terms.get(term).operand.get());
+        Arrays.setAll(totals, term -> terms.get(term).totals);
+        counts = Scratch.withRoom(counts, walk.pass.classes * COLUMNS);
         // A zero among the terms adds without rounding too.
         return (terms.size() == 1 && constant == 0) || Math.getExponent(Math.max(-least, greatest)) < quantum + 53;
     }
@@ -122,8 +125,9 @@ final class CodeCollector implements Collector {
         }
         pending = walk.runs();
         WordLoops.best().count(words, NONE, walk.sets, walk.pass.classes, counts);
-        for (int i = 0; i < terms.size(); i++) {
-            terms.get(i).totals.add((LayerCursor) terms.get(i).operand.get(), words);
+        totals[0].add(cursors[0], words);
+        if (totals.length > 1) {
+            totals[1].add(cursors[1], words);
         }
     }
 

@@ -37,7 +37,7 @@ final class CodeMoments {
     private final Walk walk;
     private final GroupSink sink;
     private final int[] coded = new int[STRIPS];
-    private final List<FloatScale> scales = new ArrayList<>();
+    private FloatScale[] scales = {};
     private final double[] lowest = new double[COLUMNS];
     private final double[] highest = new double[COLUMNS];
     private final long[] units = new long[COLUMNS];
@@ -82,11 +82,11 @@ final class CodeMoments {
         findBounds();
         areFloats = span.bits() < 2 * Limbs.FLOAT_BITS;
         boolean areWhole = true;
-        scales.clear();
+        scales = new FloatScale[next.size()];
+        Arrays.setAll(scales, i -> FloatScale.of(next.get(i), quantum));
         for (Coding coding : next) {
             areFloats &= givesFloats(coding);
             areWhole &= coding.kind() == Coding.Kind.WHOLE;
-            scales.add(FloatScale.of(coding, quantum));
         }
         centre = 0;
         boolean isModest = Math.abs(quantum) < MAX_EXPONENT;
@@ -154,15 +154,15 @@ final class CodeMoments {
         }
         DecodedLine decoded = stored.decode();
         int[] live = walk.line.live;
-        for (int i = 0; i < codings.size(); i++) {
-            int any = 0;
+        int any = decoded.live[0] | decoded.live[1] | decoded.live[2] | decoded.live[3];
+        if (any != 0 && scales.length == 1) {
+            add(decoded.sheet.codes(), words, decoded.live, 0);
+        }
+        for (int i = 0; any != 0 && scales.length > 1 && i < scales.length; i++) {
             for (int strip = 0; strip < STRIPS; strip++) {
-                any |= coded[strip] =
-                        live[strip] & decoded.live[strip] & codings.get(i).slots();
+                coded[strip] = decoded.live[strip] & codings.get(i).slots();
             }
-            if (any != 0) {
-                add(decoded.sheet.codes(), words, i);
-            }
+            add(decoded.sheet.codes(), words, coded, i);
         }
         int uncoded = 0;
         for (int strip = 0; (centre != 0 || moments.needsExtremes()) && strip < STRIPS; strip++) {
@@ -174,12 +174,12 @@ final class CodeMoments {
         }
     }
 
-    private void add(int[] codes, int[] words, int coding) {
+    private void add(int[] codes, int[] words, int[] coded, int coding) {
         hasCodes = true;
         TotalLoops loops = TotalLoops.best();
         int classes = walk.pass.classes;
         if (moments.needsSums() && areFloats) {
-            loops.sumFloats(codes, words, coded, walk.sets, classes, scales.get(coding), highs, lows);
+            loops.sumFloats(codes, words, coded, walk.sets, classes, scales[coding], highs, lows);
         } else if (moments.needsSums()) {
             Packing packing = codings.get(coding).packing();
             double magic = Limbs.magic(quantum);
@@ -199,7 +199,7 @@ final class CodeMoments {
         if (moments.needsSquares()) {
             double magic = Limbs.magic(2 * quantum + Limbs.BITS);
             loops.sumFloatSquares(
-                    codes, words, coded, walk.sets, classes, scales.get(coding), magic, highSquares, lowSquares);
+                    codes, words, coded, walk.sets, classes, scales[coding], magic, highSquares, lowSquares);
         }
         if (moments.needsExtremes()) {
             loops.boundCodes(codes, words, coded, walk.sets, classes, leastCodes, greatestCodes);

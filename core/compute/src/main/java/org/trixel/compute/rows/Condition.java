@@ -19,6 +19,11 @@ interface Condition {
     /** The words of the current line's cells for which it is true. Those of cells that are not kept are undefined. */
     int[] passing();
 
+    /** One that is the same for the current walk, and may be quicker. */
+    default Condition forWalk() {
+        return this;
+    }
+
     static Condition of(Expression condition, Walk walk, Formula.Leaves leaves, List<Partner> partners) {
         ExpressionInputs inputs = ExpressionInputs.of(condition);
         if (inputs.inputs().size() == 1 && inputs.values().size() == 1) {
@@ -29,9 +34,18 @@ interface Condition {
                 return own;
             }
             Condition carried = new PartnerCondition(condition, value, walk, partners.get(value.join()));
-            return () -> operand.get() instanceof JoinedValues && walk.layout.reaches.get(value.join()).points != null
-                    ? carried.passing()
-                    : own.passing();
+            return new Condition() {
+                @Override
+                public int[] passing() {
+                    return forWalk().passing();
+                }
+
+                @Override
+                public Condition forWalk() {
+                    boolean isCarried = operand.get() instanceof JoinedValues && walk.layout.reaches.get(value.join()).points != null;
+                    return isCarried ? carried : own;
+                }
+            };
         }
         if (withoutLeadingNot(condition) instanceof Expression.Binary(var operator, var x, var y)
                 && (operator == BinaryOperator.AND || operator == BinaryOperator.OR)) {

@@ -26,6 +26,7 @@ final class LayerCursor implements Operand {
     private @Nullable RowSource source;
     private int layer;
     private int steps;
+    private boolean mayHaveMissing;
     private boolean isStarted;
     private long movedStamp;
     private long validStamp;
@@ -60,13 +61,15 @@ final class LayerCursor implements Operand {
             source = requireNonNull(patch)
                     .rows(layer, Integer.compress(steps, patch.slots().visible()), buffer);
             decoded.codings = source.codings();
+            mayHaveMissing = source.mayHaveMissing();
         }
         return source;
     }
 
     @Override
     public boolean mayHaveMissing() {
-        return source().mayHaveMissing();
+        var _ = source();
+        return mayHaveMissing;
     }
 
     @Override
@@ -94,7 +97,7 @@ final class LayerCursor implements Operand {
 
     /** Those of some of the patch's cells that have values: the very same words, or else these others. */
     int[] keptOf(int[] words, int[] others) {
-        if (!source().mayHaveMissing()) {
+        if (!mayHaveMissing()) {
             return words;
         }
         WordLoops.best().share(words, valid(), others, 0);

@@ -58,6 +58,20 @@ final class Line {
         return old != 0;
     }
 
+    /** As {@link #moveTo} and then {@link #narrow}, for a condition that does not ask which cells are kept. */
+    boolean moveTo(int line, long[] cells, int wanted, Condition first) {
+        if (fold > 1) {
+            return moveTo(line, cells, wanted) && narrow(first.passing());
+        }
+        number = line;
+        stamp++;
+        if (cells[line] == 0) {
+            return false;
+        }
+        WordLoops.best().select(cells[line], wanted, first.passing(), keep, live);
+        return (live[0] | live[1] | live[2] | live[3]) != 0;
+    }
+
     /** Keeps only those cells that some words have too, and returns whether any is left. */
     boolean narrow(int[] words) {
         WordLoops.best().intersect(keep, words, keep, live);

@@ -82,7 +82,7 @@ final class Operands {
                 stored.enter(patch, layer, walk.pass.steps);
                 return stored;
             }
-            joined = joined == null ? new JoinedValues(walk, join, partners.get(join), readers.get()) : joined;
+            joined = joined == null ? new JoinedValues(walk, join, partners.get(join), readers) : joined;
             joined.enter(layer);
             return joined;
         }
@@ -91,8 +91,7 @@ final class Operands {
     private final Walk walk;
     private final List<Partner> partners;
     private final Map<Expression.Value, Choice> choices = new HashMap<>();
-    private @Nullable PartnerReaders made;
-    private final Supplier<PartnerReaders> readers = () -> made = made == null ? new PartnerReaders() : made;
+    private final PartnerReaders readers = new PartnerReaders();
 
     Operands(Walk walk, List<Partner> partners) {
         this.walk = walk;
@@ -105,8 +104,6 @@ final class Operands {
 
     void leaveTile() {
         choices.values().forEach(choice -> choice.stored.leave());
-        if (made != null) {
-            made.clear();
-        }
+        readers.clear();
     }
 }

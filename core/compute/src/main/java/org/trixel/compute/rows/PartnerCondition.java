@@ -47,19 +47,15 @@ final class PartnerCondition implements Condition {
     private final RecentValues<BlockKey, Tested> ofBlocks =
             RecentValues.ofBytes(CACHE_BYTES, _ -> (long) Integer.BYTES * GridPatch.MAX_CELLS);
 
-    /** By segment, for one row of blocks. */
-    private final @Nullable Tested[] blocks = new Tested[COLUMNS];
+    /** By driving row: the words of its partners. Rows with the same partners share one of the arrays that follow. */
+    private final int[][] byRow = new int[ROWS][];
 
-    /** The words of one of the partner's rows, by driving column, and a bit for each segment that they have. */
-    private final int[] carried = new int[COLUMNS];
-
-    private long carriedSegments;
-    private int carriedRow;
+    private final int[][] carried = new int[ROWS + 1][COLUMNS];
     private final int[] folded = new int[COLUMNS];
     private long stamp;
 
     PartnerCondition(Expression condition, Expression.Value value, Walk walk, Partner partner) {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, 2 * DecodedLine.BYTES);
+        MemoryAccount.current().add(MemoryUse.FORMULAS, 3 * DecodedLine.BYTES);
         this.value = value;
         this.walk = walk;
         this.partner = partner;
@@ -92,66 +88,39 @@ final class PartnerCondition implements Condition {
 
     @Override
     public int[] passing() {
-        Line line = walk.line;
-        PointMap map = requireNonNull(walk.layout.reaches.get(value.join()).points);
-        if (line.fold == 1) {
-            carry(map, line.number);
-            return carried;
+        if (stamp != walk.stamp) {
+            stamp = walk.stamp;
+            carry(requireNonNull(walk.layout.reaches.get(value.join()).points), walk.layout.cells);
         }
+        Line line = walk.line;
+        return line.fold == 1 ? byRow[line.number] : fold(line);
+    }
+
+    private int[] fold(Line line) {
         Arrays.fill(folded, 0);
         WordLoops loops = WordLoops.best();
         for (int row = line.firstRow(); row < line.firstRow() + line.fold; row++) {
             if (walk.layout.cells[row] != 0) {
-                carry(map, row);
-                loops.move(carried, 0, walk.pass.steps, line.shiftOf(row), folded, 0, COLUMNS);
+                loops.move(byRow[row], 0, walk.pass.steps, line.shiftOf(row), folded, 0, COLUMNS);
             }
         }
         return folded;
     }
 
-    private void carry(PointMap map, int row) {
-        int partnerRow = map.rows[row];
-        if (stamp != walk.stamp || partnerRow != carriedRow) {
-            if (stamp != walk.stamp || partnerRow >> 5 != carriedRow >> 5) {
-                Arrays.fill(blocks, 0, map.segments.length, null);
-                Arrays.fill(carried, whenMissing);
+    /** For the whole patch, a block of the partner at a time. */
+    private void carry(PointMap map, long[] cells) {
+        Arrays.setAll(byRow, row -> carried[map.lines[row]]);
+        for (int number = 0; map.unmatched > 0 && number < carried.length; number++) {
+            Arrays.fill(carried[number], whenMissing);
+        }
+        int[] numbers = walk.pass.partnerSteps.get(value.join()).firsts;
+        for (PointMap.Link link : map.links) {
+            Tested block = ofBlocks.get(new BlockKey(link.block(), numbers, walk.pass.layerOf(value)), this::testBlock);
+            if (!map.areAmong(link, cells, block.complete)) {
+                throw partner.haloIsIncomplete();
             }
-            stamp = walk.stamp;
-            carriedRow = partnerRow;
-            carriedSegments = 0;
+            WordLoops.best().pick(block.words, map.starts, link.firstLine(), link.endLine(), map.columns, link.from(), link.to(), carried);
         }
-        for (int number = 0; partnerRow != PointMap.OUTSIDE && number < map.segments.length; number++) {
-            long segment = map.segments[number];
-            long cells = walk.layout.cells[row] & segment;
-            if (cells != 0) {
-                int first = Long.numberOfTrailingZeros(segment);
-                Tested block = blockAt(number, map.columns[first]);
-                if (!map.areAmong(cells, block.complete[partnerRow % ROWS])) {
-                    throw partner.haloIsIncomplete();
-                }
-                if ((carriedSegments >>> number & 1) == 0) {
-                    carriedSegments |= 1L << number;
-                    WordLoops.best()
-                            .pick(
-                                    block.words,
-                                    partnerRow % ROWS * COLUMNS,
-                                    map.columns,
-                                    first,
-                                    first + Long.bitCount(segment),
-                                    carried);
-                }
-            }
-        }
-    }
-
-    private Tested blockAt(int segment, int column) {
-        Tested block = blocks[segment];
-        if (block == null) {
-            int[] numbers = walk.pass.partnerSteps.get(value.join()).firsts;
-            BlockKey key = new BlockKey(partner.blockOf(carriedRow, column), numbers, walk.pass.layerOf(value));
-            block = blocks[segment] = ofBlocks.get(key, this::testBlock);
-        }
-        return block;
     }
 
     private Tested testBlock(BlockKey key) {

@@ -1,5 +1,7 @@
 package org.trixel.compute.rows;
 
+import java.util.ArrayList;
+
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.GridPatch.ROWS;
 
@@ -15,13 +17,21 @@ import org.trixel.model.dataset.RectilinearGrid;
 final class PointMap {
     static final int OUTSIDE = -1;
 
+    /** Neighbouring driving columns whose partners run eastward within one block, at some of the {@link #lines}. */
+    record Link(int block, int from, int to, int firstLine, int endLine) {}
+
     /** The partner's, by driving row and by driving column; or {@link #OUTSIDE}. */
     final int[] rows;
 
     final int[] columns;
 
-    /** Bitmaps of neighbouring driving columns, whose partners run eastward within one block. */
-    final long[] segments;
+    /** For each driving row, which of the partner's rows in use it has, counted from 1; or 0 for none. */
+    final int[] lines = new int[ROWS];
+
+    /** For each of those, its first place in a block. */
+    final int[] starts = new int[ROWS + 1];
+
+    final List<Link> links = new ArrayList<>();
 
     /** The block in which every cell finds its partner at its own place, or {@link #OUTSIDE}. */
     final int alignedBlock;
@@ -44,7 +54,10 @@ final class PointMap {
                 moved |= count > 1 || columns[x] % COLUMNS != x ? 1L << x : 0;
             }
         }
-        segments = Arrays.copyOf(found, count);
+        numberLines(cells);
+        for (int segment = 0; segment < count; segment++) {
+            link(grid, cells, found[segment]);
+        }
         int without = 0;
         int corner = OUTSIDE;
         for (int row = 0; row < ROWS; row++) {
@@ -58,6 +71,30 @@ final class PointMap {
         alignedBlock = without == 0 && count == 1 && corner >= 0
                 ? PartnerGrid.blockOf(grid, corner, columns[Long.numberOfTrailingZeros(inside)])
                 : OUTSIDE;
+    }
+
+    private void numberLines(long[] cells) {
+        for (int row = 0, line = 0, last = OUTSIDE; row < ROWS; row++) {
+            if (cells[row] != 0 && rows[row] != OUTSIDE) {
+                line += rows[row] == last ? 0 : 1;
+                last = rows[row];
+                lines[row] = line;
+                starts[line] = last % ROWS * COLUMNS;
+            }
+        }
+    }
+
+    private void link(RectilinearGrid grid, long[] cells, long segment) {
+        int from = Long.numberOfTrailingZeros(segment);
+        Link last = null;
+        for (int row = 0; row < ROWS; row++) {
+            if (lines[row] > 0 && (cells[row] & segment) != 0) {
+                int block = PartnerGrid.blockOf(grid, rows[row], columns[from]);
+                int first = last != null && last.block == block ? links.removeLast().firstLine : lines[row];
+                last = new Link(block, from, from + Long.bitCount(segment), first, lines[row] + 1);
+                links.add(last);
+            }
+        }
     }
 
     /** For a match by {@code cell}, or by {@code offset}, which is so many rows and columns from that. */
@@ -97,8 +134,19 @@ final class PointMap {
         return new PointMap(grid, cells, rows, columns);
     }
 
-    /** Whether a bitmap of a block's row has the partners of some cells of one segment. */
-    boolean areAmong(long cells, long present) {
+    /** Whether a row bitmap of a link's block has the partners of all its cells. */
+    boolean areAmong(Link link, long[] cells, long[] present) {
+        long segment = -1L << link.from & -1L >>> -link.to;
+        for (int row = 0; row < ROWS; row++) {
+            boolean isLinked = lines[row] >= link.firstLine && lines[row] < link.endLine && (cells[row] & segment) != 0;
+            if (isLinked && !areAmong(cells[row] & segment, present[rows[row] % ROWS])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean areAmong(long cells, long present) {
         int first = columns[Long.numberOfTrailingZeros(cells)];
         int last = columns[COLUMNS - 1 - Long.numberOfLeadingZeros(cells)];
         if ((-1L << first & -1L >>> ~last & ~present) == 0) {

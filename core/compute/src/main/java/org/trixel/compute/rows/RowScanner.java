@@ -209,9 +209,13 @@ public final class RowScanner implements TileScanner {
 
     private void walkDown(Layout layout, Pass pass) {
         Line line = walk.line;
+        PartnerCondition carried =
+                conditions.length > 0 && conditions[0].forWalk() instanceof PartnerCondition first ? first : null;
         boolean isPending = false;
         for (int number = 0, row = 0; row < ROWS; number++) {
-            boolean keeps = line.moveTo(number, layout.cells, pass.wanted) && select(line);
+            boolean keeps = carried == null
+                    ? line.moveTo(number, layout.cells, pass.wanted) && select(line, 0)
+                    : line.moveTo(number, layout.cells, pass.wanted, carried) && select(line, 1);
             int live = keeps ? line.live[0] | line.live[1] | line.live[2] | line.live[3] : 0;
             for (int first = row, end = row + line.fold; row < end; row++) {
                 boolean endsBand = layout.groups.endsAt(row);
@@ -230,9 +234,9 @@ public final class RowScanner implements TileScanner {
         }
     }
 
-    private boolean select(Line line) {
-        for (Condition condition : conditions) {
-            if (!line.narrow(condition.passing())) {
+    private boolean select(Line line, int first) {
+        for (int i = first; i < conditions.length; i++) {
+            if (!line.narrow(conditions[i].passing())) {
                 return false;
             }
         }

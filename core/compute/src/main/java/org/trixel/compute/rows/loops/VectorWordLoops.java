@@ -119,21 +119,36 @@ final class VectorWordLoops extends WordLoops {
     }
 
     @Override
-    public void pick(int[] in, int start, int[] places, int from, int to, int[] words) {
+    public void pick(int[] in, int[] starts, int firstLine, int endLine, int[] places, int from, int to, int[][] lines) {
         for (int first = from, end; first < to; first = end) {
             int x = first & -WIDE;
             end = Math.min(to, x + WIDE);
             int least = places[first];
             if (places[end - 1] - least >= WIDE) {
-                super.pick(in, start, places, first, end, words);
+                super.pick(in, starts, firstLine, endLine, places, first, end, lines);
                 continue;
             }
-            IntVector picked = IntVector.fromArray(INTS, places, x)
-                    .sub(least)
-                    .selectFrom(IntVector.fromArray(INTS, in, start + (least & COLUMNS - 1)));
-            IntVector.fromArray(INTS, words, x)
-                    .blend(picked, VectorMask.fromLong(INTS, (1L << end - x) - (1L << first - x)))
-                    .intoArray(words, x);
+            IntVector picks = IntVector.fromArray(INTS, places, x).sub(least);
+            VectorMask<Integer> taken = VectorMask.fromLong(INTS, (1L << end - x) - (1L << first - x));
+            for (int line = firstLine; line < endLine; line++) {
+                IntVector.fromArray(INTS, lines[line], x)
+                        .blend(picks.selectFrom(IntVector.fromArray(INTS, in, starts[line] + (least & COLUMNS - 1))), taken)
+                        .intoArray(lines[line], x);
+            }
+        }
+    }
+
+    @Override
+    public void select(long columns, int slots, int[] others, int[] words, int[] live) {
+        for (int x = 0; x < COLUMNS; x += LANES) {
+            IntVector any = IntVector.zero(INTS);
+            for (int lane = x; lane < x + LANES; lane += WIDE) {
+                IntVector kept = IntVector.zero(INTS)
+                        .blend(IntVector.fromArray(INTS, others, lane).and(slots), VectorMask.fromLong(INTS, columns >>> lane));
+                kept.intoArray(words, lane);
+                any = any.or(kept);
+            }
+            live[x / LANES] = any.reduceLanes(OR);
         }
     }
 

@@ -56,12 +56,25 @@ public class WordLoops {
     }
 
     /**
-     * Sets a range of words to those of a row at their places, which do not fall and count modulo 64. A strip more may
-     * be read.
+     * For each of a range of lines, sets a range of its words to those of a row at their places, which do not fall and
+     * count modulo 64. A strip more may be read.
      */
-    public void pick(int[] in, int start, int[] places, int from, int to, int[] words) {
-        for (int x = from; x < to; x++) {
-            words[x] = in[start + (places[x] & COLUMNS - 1)];
+    public void pick(int[] in, int[] starts, int firstLine, int endLine, int[] places, int from, int to, int[][] lines) {
+        for (int line = firstLine; line < endLine; line++) {
+            for (int x = from; x < to; x++) {
+                lines[line][x] = in[starts[line] + (places[x] & COLUMNS - 1)];
+            }
+        }
+    }
+
+    /** As {@link #fill} from nothing, and then {@link #intersect}. */
+    public void select(long columns, int slots, int[] others, int[] words, int[] live) {
+        for (int strip = 0; strip < STRIPS; strip++) {
+            int any = 0;
+            for (int x = strip * LANES; x < (strip + 1) * LANES; x++) {
+                any |= words[x] = others[x] & slots & -(int) (columns >>> x & 1);
+            }
+            live[strip] = any;
         }
     }
 
@@ -108,6 +121,8 @@ public class WordLoops {
         int[] places = IntStream.range(0, COLUMNS)
                 .map(x -> x < 40 ? x / 4 : 2 * x - 70)
                 .toArray();
+        int[] starts = {0, 0};
+        int[][] lines = {words, words};
         int[] found = new int[STRIPS];
         int[] codes = new Sheet(COLUMNS).codes();
         double[] register = new double[codes.length];
@@ -116,7 +131,8 @@ public class WordLoops {
             loops.intersect(words, words, words, found);
             loops.findLacking(words, words, found);
             loops.share(words, words, words, 0);
-            loops.pick(words, 0, places, 3, 50, words);
+            loops.pick(words, starts, 0, 2, places, 3, 50, lines);
+            loops.select(0x1234, 3, words, words, found);
             loops.move(words, 0, 7, 2, words, COLUMNS, COLUMNS);
             loops.count(words, live, live, STRIPS, codes);
             loops.selectBetween(codes, live, -1, 0, 1, words);
