@@ -22,6 +22,7 @@ import org.trixel.node.data.DataServices;
 import org.trixel.node.ingest.IngestNodes;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.Witnesses;
@@ -112,6 +113,9 @@ public final class AdminServices {
                 .setClientConnections(clientConnections)
                 .setSiteSize(site.size())
                 .setPlaceInSite(Math.max(0, site.indexOf(network.self())))
+                .setIsAskedLast(network.fitnessOf(network.self()) != Fitness.SERVING
+                        && !network.fittestOf(site).contains(network.self()))
+                .setSlowness((float) cpu.use().slowness())
                 .setLargeJobsWaiting(cpu.largeJobsUnderWay())
                 .build();
     }

@@ -17,6 +17,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.v1.AvoidRequest;
 
 /**
  * How a node calls the other nodes, and itself: blocking RPCs, and a failure detector's hint about which nodes are
@@ -50,6 +51,34 @@ public interface PeerNetwork {
      * longer avoided.
      */
     default <Q> void probe(Member to, MethodDescriptor<Q, ?> method, Q request) {}
+
+    /** By this node's own calls, and by what its site has told it. */
+    default Fitness fitnessOf(Member member) {
+        return isSuspect(member) || isSilent(member) ? Fitness.DOWN : Fitness.SERVING;
+    }
+
+    /** Those of the nodes that have the best {@link Fitness} among them, in their order. */
+    default List<Member> fittestOf(List<Member> nodes) {
+        List<Member> fittest = new ArrayList<>(nodes.size());
+        Fitness best = Fitness.DOWN;
+        for (Member node : nodes) {
+            Fitness fitness = fitnessOf(node);
+            if (fitness.compareTo(best) < 0) {
+                best = fitness;
+                fittest.clear();
+            }
+            if (fitness == best) {
+                fittest.add(node);
+            }
+        }
+        return fittest;
+    }
+
+    /** Has a node pinged that is late, without waiting. If it is silent to a second node too, its site is told. */
+    default void doubt(Member member) {}
+
+    /** Tells this node's site for how long to ask it last, and waits for that. */
+    default void announce(AvoidRequest notice) {}
 
     /** Whether the node has left a ping unanswered for a second, and so may be about to become suspect. */
     default boolean isSilent(Member member) {
@@ -106,6 +135,11 @@ public interface PeerNetwork {
     default <Q, R> Map<Member, R> askThrough(
             Member detour, Collection<Member> nodes, MethodDescriptor<Q, R> method, Q request, Duration stallLimit) {
         return Map.of();
+    }
+
+    /** The federation's, which every node understands. */
+    default int format() {
+        return 0;
     }
 
     RepairRateLimiter repairRateLimiter();
