@@ -3,7 +3,6 @@ package org.trixel.compute.rows;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -42,7 +42,8 @@ interface Condition {
 
                 @Override
                 public Condition forWalk() {
-                    boolean isCarried = operand.get() instanceof JoinedValues && walk.layout.reaches.get(value.join()).points != null;
+                    boolean isCarried = operand.get() instanceof JoinedValues
+                            && walk.layout.reaches.get(value.join()).points != null;
                     return isCarried ? carried : own;
                 }
             };

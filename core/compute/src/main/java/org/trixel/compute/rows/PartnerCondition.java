@@ -7,7 +7,6 @@ import static org.trixel.piece.rows.Sheet.LANES;
 
 import java.util.Arrays;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.rows.loops.WordLoops;
 import org.trixel.compute.task.RecentValues;
@@ -119,7 +118,16 @@ final class PartnerCondition implements Condition {
             if (!map.areAmong(link, cells, block.complete)) {
                 throw partner.haloIsIncomplete();
             }
-            WordLoops.best().pick(block.words, map.starts, link.firstLine(), link.endLine(), map.columns, link.from(), link.to(), carried);
+            WordLoops.best()
+                    .pick(
+                            block.words,
+                            map.starts,
+                            link.firstLine(),
+                            link.endLine(),
+                            map.columns,
+                            link.from(),
+                            link.to(),
+                            carried);
         }
     }
 

@@ -1,10 +1,9 @@
 package org.trixel.compute.rows;
 
-import java.util.ArrayList;
-
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.GridPatch.ROWS;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -119,7 +119,8 @@ final class VectorWordLoops extends WordLoops {
     }
 
     @Override
-    public void pick(int[] in, int[] starts, int firstLine, int endLine, int[] places, int from, int to, int[][] lines) {
+    public void pick(
+            int[] in, int[] starts, int firstLine, int endLine, int[] places, int from, int to, int[][] lines) {
         for (int first = from, end; first < to; first = end) {
             int x = first & -WIDE;
             end = Math.min(to, x + WIDE);
@@ -132,7 +133,9 @@ final class VectorWordLoops extends WordLoops {
             VectorMask<Integer> taken = VectorMask.fromLong(INTS, (1L << end - x) - (1L << first - x));
             for (int line = firstLine; line < endLine; line++) {
                 IntVector.fromArray(INTS, lines[line], x)
-                        .blend(picks.selectFrom(IntVector.fromArray(INTS, in, starts[line] + (least & COLUMNS - 1))), taken)
+                        .blend(
+                                picks.selectFrom(IntVector.fromArray(INTS, in, starts[line] + (least & COLUMNS - 1))),
+                                taken)
                         .intoArray(lines[line], x);
             }
         }
@@ -144,7 +147,9 @@ final class VectorWordLoops extends WordLoops {
             IntVector any = IntVector.zero(INTS);
             for (int lane = x; lane < x + LANES; lane += WIDE) {
                 IntVector kept = IntVector.zero(INTS)
-                        .blend(IntVector.fromArray(INTS, others, lane).and(slots), VectorMask.fromLong(INTS, columns >>> lane));
+                        .blend(
+                                IntVector.fromArray(INTS, others, lane).and(slots),
+                                VectorMask.fromLong(INTS, columns >>> lane));
                 kept.intoArray(words, lane);
                 any = any.or(kept);
             }

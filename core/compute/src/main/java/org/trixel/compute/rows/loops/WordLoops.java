@@ -59,7 +59,8 @@ public class WordLoops {
      * For each of a range of lines, sets a range of its words to those of a row at their places, which do not fall and
      * count modulo 64. A strip more may be read.
      */
-    public void pick(int[] in, int[] starts, int firstLine, int endLine, int[] places, int from, int to, int[][] lines) {
+    public void pick(
+            int[] in, int[] starts, int firstLine, int endLine, int[] places, int from, int to, int[][] lines) {
         for (int line = firstLine; line < endLine; line++) {
             for (int x = from; x < to; x++) {
                 lines[line][x] = in[starts[line] + (places[x] & COLUMNS - 1)];
