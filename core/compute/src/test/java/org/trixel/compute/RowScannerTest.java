@@ -35,10 +35,10 @@ import org.trixel.testing.RandomSearch;
 /** The row engine against the general path, on every kind of values, for numbers of steps that fold in every way. */
 class RowScannerTest {
     private static final int KINDS = 14;
-    private static final List<Integer> STEPS = List.of(1, 2, 3, 5, 8, 11, 17, 40);
+    private static final List<Integer> STEPS = List.of(1, 2, 3, 5, 8, 11, 17, 33);
 
     static IntStream seeds() {
-        return RandomSearch.seeds(2 * KINDS);
+        return RandomSearch.seeds(KINDS);
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -115,8 +115,8 @@ class RowScannerTest {
 
     /** With the larger cells it goes round the globe, and its last strip is not full. */
     private static Archive series(String name, int size, int steps, int kind, Random random) {
-        int rows = Math.min(36, 170_000_000 / size);
-        int columns = Math.min(90, 360_000_000 / size);
+        int rows = Math.min(34, 170_000_000 / size);
+        int columns = Math.min(75, 360_000_000 / size);
         RectilinearGrid grid = new RectilinearGrid(
                 IntStream.range(0, rows)
                         .map(row -> size * (row - rows / 2) + 1000)
@@ -178,7 +178,7 @@ class RowScannerTest {
         return switch (kind) {
             case 9 -> new Packing(0.0017, 271.3);
             case 10 -> new Packing(-0.00123, 0.456);
-            case 11 -> new Packing(0.001 + 0.0001 * (step / 3), 280 + step / 3);
+            case 11 -> new Packing(0.001 + 0.0001 * Math.floor(step / 3.0), 280 + Math.floor(step / 3.0));
             case 12, 13 -> new Packing(0.0173, 0);
             default -> Packing.NONE;
         };

@@ -9,7 +9,6 @@ import org.trixel.compute.state.Moments;
 
 /** The general {@link Collector}, for any expression and any state. It evaluates a {@link Formula}, and hands on its registers. */
 final class FormulaCollector implements Collector {
-    private final Walk walk;
     private final Formula formula;
     private final List<ScanState.Target> targets;
     private final List<ScanState.PairTarget> pairs;
@@ -26,7 +25,6 @@ final class FormulaCollector implements Collector {
             List<ScanState.PairTarget> pairs,
             Walk walk,
             Formula.Leaves leaves) {
-        this.walk = walk;
         this.targets = targets;
         this.pairs = pairs;
         formula = new Formula(GroupRouter.argumentsOf(targets, pairs), pairs.isEmpty(), walk.line, leaves);
