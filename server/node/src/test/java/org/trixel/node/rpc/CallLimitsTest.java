@@ -24,6 +24,7 @@ class CallLimitsTest {
                         "Store",
                         "Merge",
                         "Scan",
+                        "Combine",
                         "Summarise");
     }
 }
