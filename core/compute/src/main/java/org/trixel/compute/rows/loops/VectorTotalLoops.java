@@ -263,6 +263,14 @@ final class VectorTotalLoops extends TotalLoops {
 
     @Override
     public void sumSquares(double[] register, int[] entries, int[] sets, int setCount, double magic, long[][] limbs) {
+        // One loop for all four limbs is more than the JIT will inline.
+        sumSquares(register, entries, sets, setCount, magic, limbs, 0);
+        sumSquares(register, entries, sets, setCount, magic * NEXT, limbs, 1);
+    }
+
+    /** Adds the rounded squares to three limbs from 0 on, or what those lack from 1 on. */
+    private static void sumSquares(
+            double[] register, int[] entries, int[] sets, int setCount, double magic, long[][] limbs, int limb) {
         for (int x = 0; x < COLUMNS; x += HALF) {
             int slots = entries[x / LANES];
             for (int set = 0, to = x, first = startOf(entries, x); set < setCount; set++, to += COLUMNS) {
@@ -270,30 +278,23 @@ final class VectorTotalLoops extends TotalLoops {
                 if (left == 0) {
                     continue;
                 }
-                DoubleVector top = DoubleVector.broadcast(DOUBLES, magic);
-                DoubleVector high = top.mul(NEXT);
-                DoubleVector low = high.mul(NEXT);
-                DoubleVector bottom = low.mul(NEXT);
+                DoubleVector high = DoubleVector.broadcast(DOUBLES, magic);
+                DoubleVector middle = DoubleVector.broadcast(DOUBLES, magic * NEXT);
+                DoubleVector low = DoubleVector.broadcast(DOUBLES, magic * NEXT * NEXT);
                 do {
                     DoubleVector values = termsAt(register, first + LANES * rank(left, slots));
-                    DoubleVector squares = values.mul(values);
-                    DoubleVector errors = values.fma(values, squares.neg());
-                    DoubleVector next = top.add(squares);
-                    squares = squares.sub(next.sub(top));
-                    top = next;
-                    next = high.add(squares);
-                    squares = squares.sub(next.sub(high));
-                    high = next.add(errors);
-                    errors = errors.sub(high.sub(next));
-                    next = low.add(squares);
-                    low = next.add(errors);
-                    bottom = bottom.add(errors.sub(low.sub(next)));
+                    DoubleVector terms = values.fma(values, values.mul(values).mul(-limb));
+                    DoubleVector next = high.add(terms);
+                    terms = terms.sub(next.sub(high));
+                    high = next;
+                    next = middle.add(terms);
+                    low = low.add(terms.sub(next.sub(middle)));
+                    middle = next;
                     left &= left - 1;
                 } while (left != 0);
-                addTo(limbs[0], to, top, magic);
-                addTo(limbs[1], to, high, magic * NEXT);
-                addTo(limbs[2], to, low, magic * NEXT * NEXT);
-                addTo(limbs[3], to, bottom, magic * NEXT * NEXT * NEXT);
+                addTo(limbs[limb], to, high, magic);
+                addTo(limbs[limb + 1], to, middle, magic * NEXT);
+                addTo(limbs[limb + 2], to, low, magic * NEXT * NEXT);
             }
         }
     }
