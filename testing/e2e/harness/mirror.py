@@ -13,9 +13,9 @@ from trixel_reference import Archive, Refused, compare
 
 from .cluster import concurrently
 
-# The reference has no tiles, so no halo costs it anything, and it has no use for `force`.
+# The reference has no tiles, so no halo costs it anything, and it has no use for `force` or `tiles`.
 # It has no doubts about a file either, so it needs no `ignore` or `constant`.
-_CLIENT_OPTIONS = ("ignore", "constant", "site", "node", "env", "timeout", "force")
+_CLIENT_OPTIONS = ("ignore", "constant", "site", "node", "env", "timeout", "force", "tiles")
 # Set by the fixture `summary_limit`, for the folders whose tests harm or move pieces.
 rereads = False
 

@@ -20,6 +20,7 @@ MILLISECOND = 1 / 3_600_000
 class Source:
     files: list
     options: dict
+    has_steps: bool = False
 
 
 class World:
@@ -82,6 +83,13 @@ class World:
         self._grid("stations", *self._scatter((1, 200)), None, halo_km=80)
         return self
 
+    def with_mixed_tiles(self):
+        """Deals the three sizes of tile to the grids that have steps."""
+        names = [name for name, source in self.sources.items() if source.has_steps]
+        for number, name in enumerate(self.random.permutation(names)):
+            self.sources[name].options["tiles"] = ("long", "longest", "base")[number % 3]
+        return self
+
     def _awkward_spots(self):
         """Poles, root corners and edges, the antimeridian, and corners and edges of deeper trixels."""
         spots = [(90, 0), (-90, 0), (0, 0), (0, 180), (0, -90), (45, 90), (self.random.integers(-80, 80), -180)]
@@ -125,6 +133,7 @@ class World:
             path = self.folder / f"{name}-{number}.nc"
             files.append(write_grid(path, lat, lon, times, fields, bounds=ends, **layout))
         self._add(name, files, halo_km=halo_km, halo_time=halo_time, timeless=hours is None or None)
+        self.sources[name].has_steps = hours is not None
 
     def _swath(self, name, shape, place, **halo):
         """Granules overlap in time and place, and are not ingested in order of name."""

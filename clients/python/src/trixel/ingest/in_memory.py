@@ -146,7 +146,7 @@ def _send(
     values = sum(cells.positions.data[each.name].size for each in cells.schema.variables)
     if len(steps) > bulk_upload.MAX_PART_STEPS or (len(steps) > 1 and values >= 2 * bulk_upload.MIN_PART_VALUES):
         lanes = bulk_upload.list_lanes(catalog.federation)
-        if lanes.lanes and len(runs := bulk_upload.divide(steps, values // len(steps), lanes)) > 1:
+        if lanes.lanes and len(runs := bulk_upload.divide(steps, values // len(steps), lanes, known)) > 1:
             parts = [partial(cells.requests, run) for run in runs]
             return bulk_upload.BulkUpload(catalog.federation, known, timeout, lanes, replace=replace).run(parts)
     upload = Upload(catalog.federation, known, timeout, may_replace_namesake=replace)

@@ -30,6 +30,7 @@ _PARTS_A_LANE = 3
 _MAX_ROUNDS = 5
 _MAX_ATTEMPTS = 3
 _ABORT_SECONDS = 2
+_BASE_BUCKETS = {DatasetProto.BASE: 1, DatasetProto.LONG: 16, DatasetProto.LONGEST: 256}
 
 
 def list_lanes(federation: Federation) -> Lanes:
@@ -41,11 +42,11 @@ def list_lanes(federation: Federation) -> Lanes:
     return federation.attempt(ask, IdleTimeout(federation.timeout_seconds))
 
 
-def divide(steps: NDArray[np.int64], values_of_step: int, lanes: Lanes) -> list[slice]:
+def divide(steps: NDArray[np.int64], values_of_step: int, lanes: Lanes, dataset: DatasetProto) -> list[slice]:
     """Cuts ascending steps into runs of whole buckets, unless a bucket has too many."""
     share = len(steps) * values_of_step // (_PARTS_A_LANE * len(lanes.lanes))
     wanted = -(-min(max(share, MIN_PART_VALUES), _MAX_PART_VALUES) // values_of_step)
-    buckets = steps // lanes.bucket_millis
+    buckets = steps // (lanes.bucket_millis * _BASE_BUCKETS[dataset.tile_size])
     parts, first = [], 0
     while first < len(steps):
         end = int(np.searchsorted(buckets, buckets[min(first + wanted, len(steps)) - 1], "right"))

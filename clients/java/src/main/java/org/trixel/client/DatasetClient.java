@@ -187,8 +187,8 @@ final class DatasetClient {
 
     DatasetLayout layout(String name) {
         DatasetList list = describeOne(name, /* mayBeStale= */ false);
-        return new DatasetLayout(
-                DatasetInfo.of(list.getDatasets(0)).dataset(), list.getBucketMillis(), list.getVersion());
+        Dataset dataset = DatasetInfo.of(list.getDatasets(0)).dataset();
+return new DatasetLayout(dataset, list.getBucketMillis() * dataset.tileSize().baseBuckets(), list.getVersion());
     }
 
     Map<Long, String> unitOrigins(String name) {

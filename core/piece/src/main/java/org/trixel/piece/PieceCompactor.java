@@ -1,5 +1,6 @@
 package org.trixel.piece;
 
+import org.trixel.model.dataset.TileSize;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -78,7 +79,12 @@ public final class PieceCompactor {
 
     /** Call it once, at the end. The piece may have no patch. */
     public byte[] toBytes() {
-        stacks.values().forEach(stack -> stack.writeTo(compacted));
+return toBytes(TileSize.BASE);
+}
+
+/** Likewise, but a long tile's blocks are made as small as an ingest makes them. */
+public byte[] toBytes(TileSize size) {
+stacks.values().forEach(stack -> stack.writeTo(compacted, size != TileSize.BASE));
         return compacted.toBytes();
     }
 

@@ -38,11 +38,11 @@ final class StepStack {
         steps.addAll(more);
     }
 
-    void writeTo(DerivedPiece piece) {
+    void writeTo(DerivedPiece piece, boolean wantsFewestBytes) {
         for (List<Step> generation : generations()) {
             int patches = Math.ceilDiv(generation.size(), Patch.MAX_STEPS);
             Lists.partition(generation, Math.ceilDiv(generation.size(), patches))
-                    .forEach(run -> piece.add(join(run, piece)));
+                    .forEach(run -> piece.add(join(run, piece, wantsFewestBytes)));
         }
     }
 
@@ -65,13 +65,13 @@ final class StepStack {
         return generations;
     }
 
-    static EncodedPatch join(List<Step> run, DerivedPiece piece) {
+    static EncodedPatch join(List<Step> run, DerivedPiece piece, boolean wantsFewestBytes) {
         Source first = run.getFirst().source();
         PatchEntry like = first.patch();
         List<byte[]> blocks = new ArrayList<>();
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(piece.count(
-                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block)));
+                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block, wantsFewestBytes)));
         }
         return EncodedPatch.of(
                 like.isOwned(),
@@ -80,7 +80,7 @@ final class StepStack {
                 blocks);
     }
 
-    private static byte[] layer(List<Step> run, int block) {
+    private static byte[] layer(List<Step> run, int block, boolean wantsFewestBytes) {
         IdentityHashMap<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
@@ -88,8 +88,7 @@ final class StepStack {
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
         return ByteAlignedCodes.toBlock(
-                        frames, run.getFirst().source().patch().shape().cells())
-                .join();
+                        frames, run.getFirst().source().patch().shape().cells(), wantsFewestBytes).join();
     }
 
     private static byte[] verified(byte[] block) {

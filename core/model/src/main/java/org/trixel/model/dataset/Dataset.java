@@ -36,6 +36,9 @@ public record Dataset(
                     name);
         }
         checkArgument(ingestHalo.covers(halo), "Ingests must store the halo that jobs rely on");
+if (tileSize != TileSize.BASE && (schema.isTimeless() || schema.geometry() instanceof Geometry.Swath)) {
+throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Only a grid with time steps can have %s tiles. Create '%s' with base tiles.", tileSize.label(), name);
+}
     }
 
     public Dataset(String name, Schema schema, Halo halo, Map<String, String> readerOptions) {
@@ -47,7 +50,11 @@ public record Dataset(
                 name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata, tileSize);
     }
 
-    /** As the catalog keeps it: see {@link RectilinearGrid#withoutUsualBounds}. */
+    public Dataset with(TileSize size) {
+return new Dataset(name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata, size);
+}
+
+/** As the catalog keeps it: see {@link RectilinearGrid#withoutUsualBounds}. */
     public Dataset withoutUsualBounds() {
         Schema kept =
                 schema.geometry() instanceof RectilinearGrid grid ? schema.with(grid.withoutUsualBounds()) : schema;

@@ -6,7 +6,7 @@ import org.trixel.model.time.TimeRange;
 
 /**
  * The unit of partitioning: one trixel during one period. A node that holds a tile holds the cells of every dataset
- * there, so it can run any job's joins for that tile alone.
+ * of its size there, so it can run any job's joins for that tile alone.
  *
  * <p>The cells of timeless datasets lie in tiles of their own, whose period is {@link TimeRange#ALWAYS}; so does a
  * second copy of steps with long bounds.
@@ -29,8 +29,17 @@ public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> 
         return isTimeless() == other.isTimeless() && period.contains(other.period) && trixel.contains(other.trixel);
     }
 
-    @Override
-    public int compareTo(Tile other) {
+    /** Whether they have a place and a time in common. */
+public boolean overlaps(Tile other) {
+return period.overlaps(other.period) && (trixel.contains(other.trixel) || other.trixel.contains(trixel));
+}
+
+/** Of tiles that overlap. */
+public Tile intersection(Tile other) {
+return new Tile(trixel.level() > other.trixel.level() ? trixel : other.trixel, period.intersection(other.period));
+}
+
+@Override public int compareTo(Tile other) {
         return ORDER.compare(this, other);
     }
 }

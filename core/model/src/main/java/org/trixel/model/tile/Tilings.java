@@ -43,7 +43,16 @@ public final class Tilings {
         return length <= of(TileSize.LONG).bucketMillis() ? TileSize.LONG : TileSize.LONGEST;
     }
 
-    /** The tile, of its own size, from which another was split; or that one itself. */
+    public boolean splitsInTime(Tile tile) {
+return !tile.isTimeless() && sizeOf(tile) == TileSize.BASE;
+}
+
+/** Names a tile's bucket among those of all sizes, which may start together. For the base size, it is the start. */
+public long bucketKeyOf(Tile tile) {
+return baseOf(tile).period().start() + sizeOf(tile).baseBuckets() - 1;
+}
+
+/** The tile, of its own size, from which another was split; or that one itself. */
     public Tile baseOf(Tile tile) {
         return of(sizeOf(tile)).baseOf(tile);
     }

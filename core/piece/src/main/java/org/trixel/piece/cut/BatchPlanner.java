@@ -88,7 +88,7 @@ final class BatchPlanner {
 
     private SortedMap<Trixel, Queue<StagedPatches>> patchesOf(TimeRange period, List<StagedBand> bands) {
         List<StagedPatches> all = new ArrayList<>();
-        bands.forEach(band -> band.plan(period, budget.layers(), all::add));
+        bands.forEach(band -> band.plan(period, budget, all::add));
         all.sort(ORDER_IN_A_PIECE);
         SortedMap<Trixel, Queue<StagedPatches>> byTrixel = new TreeMap<>();
         all.forEach(patches -> byTrixel.computeIfAbsent(patches.group().trixel(), _ -> new ArrayDeque<>())

@@ -129,20 +129,20 @@ final class StagedBand {
     }
 
     /** Gives the patches of one of its buckets. */
-    void plan(TimeRange bucket, int layers, Consumer<StagedPatches> sink) {
+    void plan(TimeRange bucket, CutBudget budget, Consumer<StagedPatches> sink) {
         List<Step> all = steps.getOrDefault(bucket, List.of());
         for (boolean isHome : new boolean[] {true, false}) {
             List<Step> sorted = all.stream()
                     .filter(step -> isHome == isHome(step, bucket))
                     .sorted(Comparator.comparingLong(Step::time))
                     .toList();
-            for (List<Step> run : Lists.partition(sorted, runLength(sorted, layers))) {
+            for (List<Step> run : Lists.partition(sorted, runLength(sorted, budget.layers()))) {
                 PatchSteps units = new PatchSteps(run.stream().map(Step::entry).toList());
                 List<SpooledRecords> frames = run.stream().map(Step::frames).toList();
                 for (int index = 0; index < groups.size(); index++) {
                     PatchGroup group = groups.get(index);
                     sink.accept(new StagedPatches(
-                            group, index, isHome && group.isInside(), units, frames, positions, OptionalInt.empty()));
+                            group, index, isHome && group.isInside(), units, frames, positions, budget.wantsFewestBytes(), OptionalInt.empty()));
                 }
             }
         }

@@ -29,7 +29,7 @@ record StagedPatches(
         PatchSteps steps,
         List<SpooledRecords> frames,
         @Nullable SpooledRecords positions,
-        OptionalInt encodedBytes) {
+        boolean wantsFewestBytes, OptionalInt encodedBytes) {
     /** At least what a block adds to its frames and their lengths. */
     static final int BLOCK_BYTES = 64;
 
@@ -56,7 +56,7 @@ record StagedPatches(
     /** Encodes them once, only to learn their size. */
     StagedPatches measured(int layers) {
         int bytes = encode(layers).stream().mapToInt(EncodedPatch::size).sum();
-        return new StagedPatches(group, index, isOwned, steps, frames, positions, OptionalInt.of(bytes));
+        return new StagedPatches(group, index, isOwned, steps, frames, positions, wantsFewestBytes, OptionalInt.of(bytes));
     }
 
     /** Reads the frames, and joins those of each patch and layer into a block. */
@@ -71,7 +71,7 @@ record StagedPatches(
             for (int layer = 0; layer < layers; layer++) {
                 int frame = patches.size() * layers + layer;
                 blocks.add(ByteAlignedCodes.toBlock(
-                        byStep.stream().map(step -> step.get(frame)).toList(), shape.cells()));
+                        byStep.stream().map(step -> step.get(frame)).toList(), shape.cells(), wantsFewestBytes));
             }
             patches.add(
                     shape instanceof PointShape ofPoints

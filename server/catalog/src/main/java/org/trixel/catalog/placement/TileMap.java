@@ -109,9 +109,7 @@ public final class TileMap {
     public List<Tile> leavesOver(Tile tile) {
         return leaves(
                 tilings().baseOf(tile),
-                other -> other.period().overlaps(tile.period())
-                        && (other.trixel().contains(tile.trixel())
-                                || tile.trixel().contains(other.trixel())));
+                tile::overlaps);
     }
 
     /** The smallest tile that contains any tile, among the leaves and the tiles that they were split from. */

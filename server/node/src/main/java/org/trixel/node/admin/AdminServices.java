@@ -1,5 +1,6 @@
 package org.trixel.node.admin;
 
+import org.trixel.model.dataset.TileSize;
 import static org.trixel.node.auth.AccessRole.CLIENT;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
@@ -130,7 +131,10 @@ public final class AdminServices {
         if (dataset.schema().geometry() instanceof RectilinearGrid grid && grid.hasBounds()) {
             catalog.requireFormat(9, "A grid whose bounds do not lie midway between its centres", timeout);
         }
-        witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
+        if (dataset.tileSize() != TileSize.BASE) {
+catalog.requireFormat(TileSize.FIRST_FORMAT, "A dataset with long tiles", timeout);
+}
+witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();
     }
 

@@ -1,5 +1,7 @@
 package org.trixel.node.data;
 
+import com.google.common.collect.Lists;
+import org.trixel.protocol.rpc.TaskGroup;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
@@ -42,7 +44,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.PiecePages;
 
 /**
- * Remote reads, for joins with placed timeless tiles: a scan reads such a piece from a node of its own site, a few pages at
+ * Remote reads, for joins with placed timeless tiles, and of tiles of two sizes: a scan reads such a piece from a node of its own site, a few pages at
  * a time, through a cache in the heap and a larger one on disk. So only the layers and places that it needs move, and no
  * cell crosses a link. A scan at the holder of such a tile reads its other pieces in the same way. It is both ends of
  * the {@code ReadPages} call. Thread-safe.
@@ -56,12 +58,15 @@ public final class SitePieces {
     private static final int FREE_DISK_SHARE = 16;
     private static final int FETCH_STRIPES = 64;
     private static final int BYTES_A_CACHED_PAGE = 200;
-    private static final int MAX_COPIES_KNOWN = 8192;
+    private static final int CALLS_AT_ONCE = 8;
 
     /** Holders build compacted pieces themselves, so two copies of a key need not have the same bytes. */
     private record Copy(PieceKey key, int length, long headHash) {}
 
     private record Page(Copy copy, int number) {}
+
+/** A batch's piece of a leaf. */
+public record Wanted(StoredBatch batch, Tile tile) {}
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -72,10 +77,7 @@ public final class SitePieces {
     /** The chunks of a job want the same pages at the same moment, and only the first should fetch them. */
     private final Striped<Semaphore> fetching = Striped.semaphore(FETCH_STRIPES, 1);
 
-    private final Cache<PieceKey, Copy> copies = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(MAX_COPIES_KNOWN)
-            .build();
+    private final Cache<PieceKey, Copy> copies;
 
     /** @param scratch a folder that is emptied at each start */
     public SitePieces(PeerNetwork network, CatalogView catalog, PieceStore store, long heapBytes, Path scratch) {
@@ -84,7 +86,9 @@ public final class SitePieces {
         this.store = store;
         long room = Math.min(HEAPS_ON_DISK * heapBytes, scratch.toFile().getUsableSpace() / FREE_DISK_SHARE);
         pagesOnDisk = new PageFile<>(scratch.resolve("pages"), room, store::hasRoom);
-        pages = CacheBuilder.newBuilder()
+        // As many as there may be pages on disk, since a small piece has only one.
+copies = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(heapBytes * HEAPS_ON_DISK / PagedBytes.PAGE_BYTES).build();
+pages = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumWeight(heapBytes / HEAP_SHARE)
                 .weigher((Page _, ByteString page) -> page.size() + BYTES_A_CACHED_PAGE)
@@ -103,7 +107,21 @@ public final class SitePieces {
                 numbers -> fetch(batch, copy, numbers, traffic));
     }
 
-    /** The tile map by which pieces are found. */
+    /** Fetches the first pages of those that are not known here, side by side. A failure is left for {@link #open} to meet. */
+public void prefetch(List<Wanted> wanted, JobTrafficCounter traffic) {
+List<Wanted> unknown = wanted.stream().filter(each -> copies.getIfPresent(new PieceKey(each.batch().id(), each.tile())) == null).toList();
+if (unknown.size() > 1) {
+TaskGroup.forEach(Lists.partition(unknown, Math.ceilDiv(unknown.size(), CALLS_AT_ONCE)), some -> {
+try {
+some.forEach(each -> open(each.batch(), each.tile(), traffic));
+} catch (TrixelException e) {
+if (e.code() != ErrorCode.DATA_UNAVAILABLE) { throw e; }
+}
+});
+}
+}
+
+/** The tile map by which pieces are found. */
     public TileMap map() {
         return catalog.tileMap();
     }
@@ -163,13 +181,7 @@ public final class SitePieces {
         throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node of this site has %s.", key);
     }
 
-    /** Other tiles serve only one bucket, so their pages are not worth the disk. */
-    private void keep(Page page, ByteString bytes) {
-        pages.put(page, bytes);
-        if (page.copy().key().tile().isTimeless()) {
-            pagesOnDisk.put(page, bytes);
-        }
-    }
+    private void keep(Page page, ByteString bytes) { pages.put(page, bytes); pagesOnDisk.put(page, bytes); }
 
     private Optional<PiecePages> ask(Member source, PagesRequest request, JobTrafficCounter traffic) {
         List<PiecePages> replies = new ArrayList<>();

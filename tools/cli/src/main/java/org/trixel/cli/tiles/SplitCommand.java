@@ -55,7 +55,8 @@ public final class SplitCommand extends ClientCommand {
 
     @Override
     public void run() {
-        TileSelectionProto selection = tiles.selection();
+        TileSelectionProto given = tiles.selection();
+TileSelectionProto selection = given.toBuilder().setSize(given.getSize()).build();
         if (!selection.hasTrixel() || !selection.hasTimes()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

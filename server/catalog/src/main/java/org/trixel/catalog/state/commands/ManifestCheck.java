@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import org.trixel.model.dataset.TileSize;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
@@ -122,7 +123,7 @@ final class ManifestCheck {
 
     private void checkTile(Tile tile, Dataset dataset) {
         Tiling tiling = tilings.of(dataset);
-        boolean hasLongSteps = tile.isTimeless() && dataset.schema().timing() == Schema.Timing.BOUNDED;
+        boolean hasLongSteps = tile.isTimeless() && dataset.schema().timing() == Schema.Timing.BOUNDED && dataset.tileSize() == TileSize.BASE;
         TimeRange period = dataset.schema().isTimeless() || hasLongSteps
                 ? TimeRange.ALWAYS
                 : tiling.bucketOf(tile.period().start());

@@ -114,7 +114,7 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
                 }
             }
         }
-        return Optional.of(compactor.toBytes());
+        return Optional.of(compactor.toBytes(catalog.view().tileMap().tilings().sizeOf(tile)));
     }
 
     private List<Source> sourcesOf(List<CompactionSource> named) {

@@ -1,5 +1,7 @@
 package org.trixel.node.maintenance.compaction;
 
+import org.trixel.model.dataset.TileSize;
+import org.trixel.model.tile.Tilings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -183,8 +185,11 @@ final class CompactionBacklog {
         if (batch.times().equals(TimeRange.ALWAYS)) {
             return TimeRange.ALWAYS;
         }
-        return batch.ownedTimes().isEmpty()
-                ? catalog.tileMap().tilings().base().bucketOf(batch.times().start())
-                : batch.ownedTimes().getFirst().period();
+        if (!batch.ownedTimes().isEmpty()) {
+return batch.ownedTimes().getFirst().period();
+}
+Tilings tilings = catalog.tileMap().tilings();
+TileSize size = batch.footprint().stream().findFirst().map(tilings::sizeOf).orElse(TileSize.BASE);
+return tilings.of(size).bucketOf(batch.times().start());
     }
 }

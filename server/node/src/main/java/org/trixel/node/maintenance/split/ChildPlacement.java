@@ -207,7 +207,7 @@ final class ChildPlacement {
     }
 
     private long bucketOf(Tile tile) {
-        return map.tilings().baseOf(tile).period().start();
+        return map.tilings().bucketKeyOf(tile);
     }
 
     private static double[] scanShares(List<Member> holders, List<Member> spared) {

@@ -1,5 +1,6 @@
 package org.trixel.node.maintenance.split;
 
+import org.trixel.model.dataset.TileSize;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ final class SplitLimits {
         long shortest =
                 tiles.stream().mapToLong(tile -> tile.period().length()).min().orElseThrow() / shape.parts();
         for (Dataset dataset : catalog.datasets()) {
-            if (!dataset.schema().isTimeless()
+            if (!dataset.schema().isTimeless() && dataset.tileSize() == TileSize.BASE
                     && HaloCost.copiesInTime(dataset.ingestHalo(), shortest) > HaloCost.MAX_COPIES) {
                 throw new TrixelException(
                         ErrorCode.LIMIT_EXCEEDED,

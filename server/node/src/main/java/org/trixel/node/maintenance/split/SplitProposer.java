@@ -104,7 +104,7 @@ final class SplitProposer {
         LoadRequest.Builder request = LoadRequest.newBuilder().setWithTimeless(true);
         plans.stream()
                 .map(plan ->
-                        map.tilings().baseOf(plan.tileLoad().tile()).period().start())
+                        map.tilings().bucketKeyOf(plan.tileLoad().tile()))
                 .distinct()
                 .forEach(request::addBuckets);
         return LoadSurvey.take(network, map.federation().members(), request.build());

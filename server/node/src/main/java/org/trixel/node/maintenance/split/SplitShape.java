@@ -1,5 +1,6 @@
 package org.trixel.node.maintenance.split;
 
+import org.trixel.model.tile.Tilings;
 import java.util.ArrayList;
 import java.util.List;
 import org.trixel.catalog.placement.TileSplit;
@@ -11,9 +12,9 @@ record SplitShape(int levels, int parts) {
     private static final int MAX_CHILDREN = 64;
 
     /** The shapes that an automatic split chooses from. There are none if the tile is as small as tiles get. */
-    static List<SplitShape> possibleFor(Tile tile) {
+    static List<SplitShape> possibleFor(Tile tile, Tilings tilings) {
         List<SplitShape> shapes = new ArrayList<>();
-        long maxParts = tile.isTimeless() ? 1 : tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
+        long maxParts = !tilings.splitsInTime(tile) ? 1 : tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
         for (int levels = 0; tile.trixel().level() + levels <= TileSplit.FINEST_LEVEL; levels++) {
             for (int parts = levels == 0 ? 2 : 1;
                     parts <= Math.min(maxParts, MAX_CHILDREN >> (2 * levels));

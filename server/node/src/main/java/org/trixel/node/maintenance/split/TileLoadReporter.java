@@ -57,7 +57,7 @@ public final class TileLoadReporter {
     public NodeLoadReport report(LoadRequest request) {
         InterruptibleWaits.acquire(turns, 1);
         try {
-            return report(TileSelection.of(request.getSelection()), request);
+            return report(TileSelection.of(request.getSelection(), catalog.federation().tilings()), request);
         } finally {
             turns.release();
         }
@@ -96,7 +96,7 @@ public final class TileLoadReporter {
 
         /** Hinted copies, and copies that wait to be swept, say nothing of how the map should change. */
         void add(Tile tile, long bytes) {
-            long bucket = map.tilings().baseOf(tile).period().start();
+            long bucket = map.tilings().bucketKeyOf(tile);
             if (buckets.contains(bucket) && map.keeps(self, tile)) {
                 totals.putBucketBytes(bucket, totals.getBucketBytesOrDefault(bucket, 0) + bytes);
             }

@@ -1,5 +1,6 @@
 package org.trixel.node.maintenance.split;
 
+import org.trixel.model.dataset.TileSize;
 import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.Comparator;
@@ -50,7 +51,7 @@ public final class TileMapService {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "A map lists from 1 to %d tiles, not %d.", MAX_LEAVES, limit);
         }
-        TileSelection selection = TileSelection.of(request.getSelection());
+        TileSelection selection = TileSelection.of(request.getSelection(), catalog.view().federation().tilings());
         catalog.sync(CATALOG_TIMEOUT);
         TileMap map = catalog.view().tileMap();
         List<Member> members = map.federation().members();
@@ -75,7 +76,7 @@ public final class TileMapService {
     /** Asks for one tile more than the limit, to tell whether there are more. */
     private static LoadRequest loadRequest(MapRequest request) {
         LoadRequest.Builder load = LoadRequest.newBuilder().setLimit(request.getLimit() + 1);
-        if (request.getSelection().hasTimes() || request.getSelection().hasTrixel()) {
+        if (request.getSelection().hasTimes() || request.getSelection().hasTrixel() || request.getSelection().hasSize()) {
             load.setSelection(request.getSelection());
         }
         return load.build();
@@ -94,7 +95,7 @@ public final class TileMapService {
 
     /** Lazy, since the times may span millions of buckets. */
     private static Stream<Tile> leavesOf(TileSelection selection, TileMap map) {
-        Tiling tiling = map.tilings().base();
+        Tiling tiling = map.tilings().of(selection.size().orElse(TileSize.BASE));
         List<Trixel> trixels = selection.trixels(tiling.level());
         Stream<TimeRange> periods = selection.isTimeless()
                 ? Stream.of(TimeRange.ALWAYS)

@@ -1,5 +1,6 @@
 package org.trixel.node.query.merge;
 
+import org.trixel.model.dataset.TileSize;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -60,7 +61,7 @@ final class HeavyPartners {
         this.chunk = chunk;
         this.catalog = catalog;
         siteNodes = Math.max(1, catalog.federation().membersAt(site).size());
-        buckets = Math.ceil((double) plan.job().time().length() / plan.tiling().bucketMillis());
+        buckets = Math.ceil((double) plan.job().time().length() / plan.tilings().base().bucketMillis());
         for (Join join : plan.job().joins()) {
             if (join.dataset().schema().isTimeless()) {
                 add(maskBytes, join, TimeRange.ALWAYS, TimeRange.ALWAYS, batch -> batch.isPlaced() ? 1 : 0);
@@ -102,7 +103,7 @@ final class HeavyPartners {
 
     /** Not if it would halve the nodes that share the job, while their caches could hold the partners. */
     private boolean pays(String site) {
-        TimeRange first = plan.tiling().bucketOf(chunk.times().start());
+        TimeRange first = plan.tilings().base().bucketOf(chunk.times().start());
         Map<Trixel, Double> partners = partnerBytes(first);
         TileMap map = catalog.tileMap();
         long holders = partners.keySet().stream()
@@ -161,7 +162,8 @@ final class HeavyPartners {
     }
 
     private boolean isHeavy(Tile tile) {
-        Tile base = plan.tiling().baseOf(tile);
+        if (plan.tilings().sizeOf(tile) != TileSize.BASE) { return false; }
+Tile base = plan.tilings().baseOf(tile);
         if (!heavyByBucket.containsKey(base.period())) {
             heavyByBucket.putIfAbsent(base.period(), heavyTrixels(base.period()));
         }

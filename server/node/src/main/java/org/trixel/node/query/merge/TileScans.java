@@ -1,5 +1,8 @@
 package org.trixel.node.query.merge;
 
+import java.util.stream.Stream;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.TileSize;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
@@ -192,6 +195,9 @@ final class TileScans {
     }
 
     private List<StoredBatch> batchesOf(Tile tile) {
-        return plan.batches(plan.job().driver(), tile.period());
+        TileSize size = plan.tilings().sizeOf(tile);
+Dataset held = Stream.concat(Stream.of(plan.job().driver()), plan.job().joins().stream().map(Join::dataset))
+.filter(dataset -> dataset.tileSize() == size).findFirst().orElse(plan.job().driver());
+return plan.batches(held, tile.period());
     }
 }

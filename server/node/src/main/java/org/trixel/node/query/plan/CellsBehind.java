@@ -29,7 +29,7 @@ final class CellsBehind {
     /** The catalog does not have these cells' positions, so their share in a region is estimated. */
     private static boolean unitsHaveAtMost(JobPlan plan, double limit) {
         Job job = plan.job();
-        ToDoubleFunction<StoredBatch> inRegion = CostEstimate.footprintShare(plan, job.region());
+        ToDoubleFunction<StoredBatch> inRegion = CostEstimate.footprintShare(plan.tiling(), job.region());
         double cells = 0;
         for (DatasetSpan span : plan.spans(job.driver(), job.time())) {
             for (StoredBatch batch : plan.batches(job.driver(), span.times())) {

@@ -63,7 +63,7 @@ public record CostEstimate(
             Halo reach = plan.reach(join);
             if (!join.dataset().halo().covers(reach)) {
                 haloBytes += total(plan, join.dataset(), job.region(), StoredBatch::bytes, BucketStatistics::bytes)
-                        * haloShare(plan.tiling(), reach);
+                        * haloShare(plan.tilingOf(join.dataset()), reach);
             }
         }
         return new CostEstimate(
@@ -135,7 +135,12 @@ public record CostEstimate(
         };
     }
 
-    private static double cellsAnywhere(JobPlan plan, Dataset dataset) {
+    /** Of one copy of a stored dataset, in the job's time and region. */
+static double bytesOf(JobPlan plan, Dataset dataset) {
+return total(plan, dataset, plan.job().region(), StoredBatch::bytes, BucketStatistics::bytes);
+}
+
+private static double cellsAnywhere(JobPlan plan, Dataset dataset) {
         return total(plan, dataset, Box.WORLD, StoredBatch::cells, BucketStatistics::cells);
     }
 
@@ -157,7 +162,7 @@ public record CostEstimate(
                     * cellsIn(stage.get().grid().grid(), region);
         }
         ToDoubleFunction<StoredBatch> inRegion =
-                dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan, region);
+                dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan.tilingOf(dataset), region);
         double total = 0;
         for (DatasetSpan datasetSpan : plan.spans(dataset, plan.job().time())) {
             total += switch (datasetSpan) {
@@ -203,10 +208,9 @@ public record CostEstimate(
         return rows * columns;
     }
 
-    static ToDoubleFunction<StoredBatch> footprintShare(JobPlan plan, Box region) {
-        Set<Trixel> cover = Set.copyOf(TrixelCover.ofBox(region, plan.tiling().level()));
+    static ToDoubleFunction<StoredBatch> footprintShare(Tiling tiling, Box region) { Set<Trixel> cover = Set.copyOf(TrixelCover.ofBox(region, tiling.level()));
         double ofCover =
-                Math.min(1, sphereShare(region) * (8L << 2 * plan.tiling().level()) / cover.size());
+                Math.min(1, sphereShare(region) * (8L << 2 * tiling.level()) / cover.size());
         return batch -> ofCover
                 * batch.footprint().stream()
                         .filter(tile -> cover.contains(tile.trixel()))

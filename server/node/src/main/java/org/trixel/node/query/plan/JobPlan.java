@@ -1,5 +1,8 @@
 package org.trixel.node.query.plan;
 
+import java.util.Comparator;
+import org.trixel.model.dataset.TileSize;
+import org.trixel.model.tile.Tilings;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -68,7 +71,7 @@ public final class JobPlan {
 
     private final JobRecord record;
     private final Job job;
-    private final Tiling tiling;
+    private final Tilings tilings;
     private final CatalogView catalog;
     private final Map<String, Halo> reaches;
     private final PlanMemory memory;
@@ -81,13 +84,14 @@ public final class JobPlan {
     private final Map<Integer, int[]> fixedLayers = new ConcurrentHashMap<>();
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
-    private volatile @Nullable Boolean isUnreduced;
+    private volatile @Nullable TileSize scanSize;
+private volatile @Nullable Boolean isUnreduced;
     private volatile @Nullable Map<String, Long> hiddenOverlaps;
     private @Nullable JobShare share;
 
     /** The catalog must have reached the record's snapshot. */
     JobPlan(JobRecord record, Job job, Tiling tiling, CatalogView catalog, PlanMemory memory) {
-        this(record, job, tiling, catalog, memory, Optional.empty(), new LinkedHashMap<>());
+        this(record, job, new Tilings(tiling), catalog, memory, Optional.empty(), new LinkedHashMap<>());
     }
 
     /** The plan of a job with those of its stages, each with the steps that it has at the snapshot, if it groups by them. */
@@ -120,7 +124,7 @@ public final class JobPlan {
     }
 
     private JobPlan with(Job other, Optional<Stage> asStage) {
-        return new JobPlan(record, other, tiling, catalog, memory, asStage, stagePlans);
+        return new JobPlan(record, other, tilings, catalog, memory, asStage, stagePlans);
     }
 
     private JobPlan withSteps() {
@@ -134,10 +138,7 @@ public final class JobPlan {
     private JobPlan(
             JobRecord record,
             Job job,
-            Tiling tiling,
-            CatalogView catalog,
-            PlanMemory memory,
-            Optional<Stage> stage,
+            Tilings tilings, CatalogView catalog, PlanMemory memory, Optional<Stage> stage,
             Map<String, JobPlan> stagePlans) {
         this.stage = stage;
         this.stagePlans = stagePlans;
@@ -146,7 +147,7 @@ public final class JobPlan {
                 .orElse(referenceTo(record));
         this.record = record;
         this.job = job;
-        this.tiling = tiling;
+        this.tilings = tilings;
         this.catalog = catalog;
         reaches = job.joins().stream().collect(Collectors.toMap(Join::alias, Join::reach));
         this.memory = memory;
@@ -299,12 +300,37 @@ public final class JobPlan {
         return record.getSnapshot();
     }
 
-    public Tiling tiling() {
-        return tiling;
-    }
+    public Tilings tilings() {
+return tilings;
+}
+
+/** The driver's, by which the result is cut into chunks. A merger may scan by another: see {@link ScanTiles}. */
+public Tiling tiling() {
+return tilings.of(driverSize());
+}
+
+/** A stage has no pieces. So it takes the smallest tiles of its stored partners, or else those that it was made by. */
+TileSize driverSize() {
+return planOf(job.driver()).map(input -> storedDatasets()
+.filter(dataset -> !dataset.schema().isTimeless())
+.map(Dataset::tileSize)
+.min(Comparator.naturalOrder())
+.orElseGet(() -> job.driver().schema().isTimeless() || readsStoredCells() ? TileSize.BASE : input.driverSize()))
+.orElse(job.driver().tileSize());
+}
+
+/** Those that its own scans read. */
+Stream<Dataset> storedDatasets() {
+return datasetsRead().filter(dataset -> job.stageOf(dataset).isEmpty());
+}
+
+/** By which its {@link #baseTiles} are listed. */
+public Tiling tilingOf(Dataset dataset) {
+return job.stageOf(dataset).isPresent() ? tiling() : tilings.of(dataset);
+}
 
     public List<Chunk> chunks() {
-        return job.chunks(tiling);
+        return job.chunks(tiling());
     }
 
     /**
@@ -398,18 +424,20 @@ public final class JobPlan {
                 : (batch, tile) -> batch.mayShowCells(tile, times, snapshot());
     }
 
-    /** Every leaf that may own a driving cell of a chunk. */
-    public Iterable<Tile> tiles(Chunk chunk) {
-        List<Trixel> trixels = TrixelCover.ofBox(chunk.box(), tiling.level()).stream()
-                .filter(chunk::mayTouch)
-                .toList();
-        return leaves(baseTiles(job.driver(), trixels, chunk.times(), chunk::mayTouch), chunk::mayTouch);
-    }
+    /** Leaves of one size, which together hold each driving cell of a chunk once. It must be called on a core. */
+public Iterable<Tile> tiles(Chunk chunk) {
+TileSize size = scanSize;
+if (size == null) {
+size = ScanTiles.sizeFor(this, catalog.federation());
+scanSize = size;
+}
+return leaves(new ScanTiles(this, chunk).of(size), chunk::mayTouch);
+}
 
     /** Every leaf that may own a driving cell. */
     public Iterable<Tile> tiles() {
         return leaves(
-                baseTiles(job.driver(), TrixelCover.ofBox(job.region(), tiling.level()), job.time(), _ -> true),
+                baseTiles(job.driver(), TrixelCover.ofBox(job.region(), tiling().level()), job.time(), _ -> true),
                 tile -> tile.period().overlaps(job.time()) && TrixelCover.mayTouch(tile.trixel(), job.region()));
     }
 
@@ -419,7 +447,8 @@ public final class JobPlan {
      */
     public Iterable<Tile> baseTiles(
             Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
-        Optional<Stage> input = planOf(dataset).flatMap(JobPlan::stage);
+        Tiling tiling = tilingOf(dataset);
+Optional<Stage> input = planOf(dataset).flatMap(JobPlan::stage);
         if (input.isPresent()) {
             return StageTiles.of(input.get(), tiling, trixels, times, wanted);
         }

@@ -1,5 +1,6 @@
 package org.trixel.node.query.plan;
 
+import org.trixel.model.dataset.Geometry;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -23,10 +24,7 @@ final class StageTiles {
     /** In order of time. */
     static Iterable<Tile> of(
             Stage stage, Tiling tiling, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
-        List<Trixel> owners = trixels.stream()
-                .filter(trixel ->
-                        !(stage.grid().grid() instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid))
-                .toList();
+        List<Trixel> owners = owners(trixels, stage.grid().grid());
         int end = stage.stepsBefore(times.end());
         IntFunction<TimeRange> periodOf = step -> stage.dataset().schema().isTimeless()
                 ? TimeRange.ALWAYS
@@ -42,7 +40,12 @@ final class StageTiles {
         return Iterables.concat(byPeriod);
     }
 
-    private static boolean mayHoldACentre(Trixel trixel, RectilinearGrid grid) {
+    /** Those that may own cells of a grid. */
+static List<Trixel> owners(List<Trixel> trixels, Geometry geometry) {
+return trixels.stream().filter(trixel -> !(geometry instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid)).toList();
+}
+
+private static boolean mayHoldACentre(Trixel trixel, RectilinearGrid grid) {
         YieldPoint.offer();
         Box bounds = TrixelCover.bounds(trixel);
         return IntStream.range(0, grid.rows()).map(grid::latitude).anyMatch(bounds::containsLatitude)

@@ -555,7 +555,7 @@ public final class ScanService {
 
             private List<Patch> partners(Tile tile, Join join, TileInputLoader loader, List<Patch> driving) {
                 Dataset dataset = catalog.datasetById(join.dataset().id()).orElse(join.dataset());
-                List<Patch> partners = inHalo(join, dataset, loader);
+                List<Patch> partners = inHalo(join, dataset, loader, driving);
                 partners.addAll(loader.endingAtStart(
                         join,
                         dataset,
@@ -573,8 +573,7 @@ public final class ScanService {
                 return partners;
             }
 
-            private List<Patch> inHalo(Join join, Dataset dataset, TileInputLoader loader) {
-                return loader.within(join, dataset, chunk.times(), wanted -> {
+            private List<Patch> inHalo(Join join, Dataset dataset, TileInputLoader loader, List<Patch> driving) { return loader.within(join, dataset, chunk.times(), driving, wanted -> {
                     hasLackedStoredHalo |= loader.isStoredByHolders(join, dataset, wanted);
                     Iterator<HaloExchange.Target> upcoming = Iterators.transform(
                             tilesAhead(),

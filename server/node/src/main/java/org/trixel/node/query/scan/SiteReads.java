@@ -15,7 +15,8 @@ final class SiteReads {
     private record Opened(StoredBatch batch, Tile tile) {}
 
     private final SitePieces pieces;
-    private final HaloExchange halos;
+    private final TileMap map;
+private final HaloExchange halos;
     private final JobTrafficCounter traffic;
     private final boolean readsTimed;
     private final List<Opened> opened = new ArrayList<>();
@@ -24,21 +25,21 @@ final class SiteReads {
     SiteReads(SitePieces pieces, HaloExchange halos, JobTrafficCounter traffic, boolean readsTimed) {
         this.readsTimed = readsTimed;
         this.pieces = pieces;
+map = pieces.map();
         this.halos = halos;
         this.traffic = traffic;
     }
 
-    boolean mayRead(StoredBatch batch, Tile tile) {
-        return tile.isTimeless() ? batch.isPlaced() : readsTimed;
-    }
+    boolean readsTimed() { return readsTimed; }
 
     HaloExchange halos() {
         return halos;
     }
 
-    TileMap map() {
-        return pieces.map();
-    }
+    /** The same for the whole scan, which a split would otherwise show some cells twice, or not at all. */
+TileMap map() { return map; }
+
+void prefetch(List<SitePieces.Wanted> wanted) { pieces.prefetch(wanted, traffic); }
 
     PieceBytes open(StoredBatch batch, Tile tile) {
         opened.add(new Opened(batch, tile));

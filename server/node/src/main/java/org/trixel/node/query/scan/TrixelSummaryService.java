@@ -193,12 +193,12 @@ public final class TrixelSummaryService {
                 .map(StoredBatch::times)
                 .reduce(drivingTimes, TimeRange::span)
                 .intersection(drivingTimes.widenedBy(
-                        IngestUnit.Step.MAX_BUCKETS_SPANNED * plan.tiling().bucketMillis()));
+                        IngestUnit.Step.MAX_BUCKETS_SPANNED * plan.tilingOf(join.dataset()).bucketMillis()));
     }
 
     private static List<Tile> baseTiles(JobPlan plan, Join join, Key key) {
         List<Trixel> trixels =
-                Trixel.all(plan.tiling().level()).stream().filter(key::overlaps).toList();
+                Trixel.all(plan.tilingOf(join.dataset()).level()).stream().filter(key::overlaps).toList();
         List<Tile> tiles = new ArrayList<>();
         boolean isByBounds = join.eligibility() instanceof TimeEligibility.Bounds;
         TimeRange times = isByBounds ? timesOfStepsAround(plan, join, key.times()) : key.times();

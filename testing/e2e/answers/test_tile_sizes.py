@@ -1,0 +1,88 @@
+"""Datasets of three sizes of tile give the reference's bits, alone and joined, and no cell of theirs crosses a link."""
+
+import numpy as np
+import pytest
+
+from harness.files import write_grid, write_swath
+from harness.random_analyses import random_running_jobs, with_levels
+from harness.random_jobs import assert_telling, random_jobs
+from harness.random_stages import random_staged_jobs
+from harness.world import World
+
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
+ALWAYS = ["2015-01-01", "2018-01-01"]
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    """Long buckets are then of 4 and of 64 days, so the world's steps lie on both sides of their edges."""
+    return {"sites": 2, "nodes_per_site": 3, "bucket": "6h"}
+
+
+@pytest.fixture(scope="module")
+def world(mirror, seed):
+    world = with_levels(World(seed, mirror.folder).with_grids().with_swaths())
+    return world.with_mixed_tiles().load(mirror)
+
+
+def split(mirror, at, day, tiles, **shape):
+    assert mirror.cluster.json("split", f"--at={at}", "--time", day, tiles=tiles, **shape)["split"]
+
+
+def test_random_jobs_before_and_after_splits(mirror, world, job_count):
+    jobs = random_jobs(world, mirror.reference, job_count)
+    assert_telling(mirror.check_all(jobs[: job_count // 2]))
+    split(mirror, "0.1,179.9", "2016-02-29", "long", levels=3)
+    split(mirror, "89,10", "2016-01-01", "longest", levels=1)
+    split(mirror, "0.1,179.9", "2016-02-29", "base", levels=1, parts=2)
+    analyses = random_staged_jobs(world, mirror.reference, job_count // 4)
+    analyses += random_running_jobs(world, mirror.reference, job_count // 4)
+    assert_telling(mirror.check_all(jobs[job_count // 2 :] + analyses))
+
+
+def joined(driver, partner, **join):
+    return {
+        "from": driver,
+        "join": {"p": {"dataset": partner, **join}},
+        "time": ALWAYS,
+        "group": {"degrees": 10, "time": "day"},
+        "compute": {"x": f"sum(p.x * {driver}.x)", "n": "count(p.x)"},
+        "halo": "exchange",
+        "reuse": False,
+    }
+
+
+def test_the_lighter_side_is_read_within_the_site_and_kept(mirror, tmp_path, random):
+    """The means are stamped at their ends, some of them on the edges of long buckets."""
+    hours = np.arange(0, 24 * 9, 3)
+    fine = np.arange(-19.75, 20, 0.5), np.arange(-29.75, 30, 0.5)
+    mirror.load("heavy", write_grid(tmp_path / "h.nc", *fine, hours, {"x": random.random((len(hours), 80, 120))}))
+    coarse, ends = (np.arange(-22.5, 25, 5), np.arange(-32.5, 35, 5)), np.arange(1, 10) * 24
+    for name, tiles in (("daily_long", "long"), ("daily_longest", "longest"), ("daily_base", "base")):
+        values, bounds = {"x": random.random((9, 10, 14))}, np.stack([ends - 24, ends], axis=1)
+        mirror.load(name, write_grid(tmp_path / f"{name}.nc", *coarse, ends, values, bounds=bounds), tiles=tiles)
+        assert mirror.cluster.json("dataset", "show", name)["tiles"] == tiles
+    split(mirror, "5,5", "2016-01-03", "long", levels=3)
+
+    pairs = [("heavy", "daily_long"), ("daily_long", "heavy"), ("daily_base", "daily_long")]
+    pairs += [("daily_longest", "daily_base"), ("daily_long", "daily_longest"), ("daily_long", "daily_long")]
+    jobs = [joined(*pair, match="radius", km=400, within="1d", reduce="sum") for pair in pairs[1:]]
+    jobs += [joined(*pair, match="trixel", level=1, within="3h", reduce="sum") for pair in pairs]
+    jobs += [joined(*pair, match="cell", within="bounds") for pair in pairs if pair[1] != "heavy"]
+    mirror.check_all(jobs)
+
+    job = joined("daily_longest", "heavy", match="cell", within="1h")
+    moved = [mirror.check(job, site=mirror.cluster.sites()[0])["bytes"]["within_site"]["raw"] for _ in range(6)]
+    assert sum(moved) < mirror.cluster.json("dataset", "show", "heavy")["bytes"] / 10 and moved[-1] == 0
+
+
+def test_what_long_tiles_cannot_take_is_refused(mirror, tmp_path):
+    call, grid, one = mirror.cluster.call, ([1, 2], [1, 2]), {"x": np.ones((1, 2, 2))}
+    swath = write_swath(tmp_path / "s.nc", np.ones(2), np.ones(2), np.arange(2), {"x": np.ones(2)})
+    assert "base tiles" in call("dataset", "create", "refused", like=swath, tiles="long", json=True).failed()
+    mirror.load("short", write_grid(tmp_path / "a.nc", *grid, [12], one, bounds=[[0, 24]]), tiles="long")
+    endless = write_grid(tmp_path / "b.nc", *grid, [36], one, bounds=[[0, 24 * 13]])
+    assert "--tiles base" in call("ingest", "short", endless, json=True).failed()
+    in_time = call("split", "--at=1,1", "--time", "2016-01-01", tiles="long", parts=2, json=True)
+    assert "only in space" in in_time.failed()
