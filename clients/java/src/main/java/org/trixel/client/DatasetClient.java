@@ -188,7 +188,8 @@ final class DatasetClient {
     DatasetLayout layout(String name) {
         DatasetList list = describeOne(name, /* mayBeStale= */ false);
         Dataset dataset = DatasetInfo.of(list.getDatasets(0)).dataset();
-return new DatasetLayout(dataset, list.getBucketMillis() * dataset.tileSize().baseBuckets(), list.getVersion());
+        return new DatasetLayout(
+                dataset, list.getBucketMillis() * dataset.tileSize().baseBuckets(), list.getVersion());
     }
 
     Map<Long, String> unitOrigins(String name) {

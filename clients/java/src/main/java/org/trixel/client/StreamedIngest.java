@@ -102,7 +102,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         }
         Lanes lanes = headers.areFew(limits) ? Lanes.getDefaultInstance() : BulkIngest.listLanes(nodes, timeout);
         if (lanes.getLanesCount() > 0) {
-            List<IngestFiles.Part> parts = headers.divide(limits, lanes.getBucketMillis() * dataset.tileSize().baseBuckets(), lanes.getLanesCount());
+            List<IngestFiles.Part> parts = headers.divide(
+                    limits, lanes.getBucketMillis() * dataset.tileSize().baseBuckets(), lanes.getLanesCount());
             // A part that is very large stages its manifest in pages, even if it is the only one.
             if (parts.size() > 1 || headers.values() > limits.maxValues()) {
                 return new BulkIngest(nodes, start(dataset, 0).build(), headers, parts, lanes, progress)

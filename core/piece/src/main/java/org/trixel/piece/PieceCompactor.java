@@ -1,6 +1,5 @@
 package org.trixel.piece;
 
-import org.trixel.model.dataset.TileSize;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
@@ -79,12 +79,12 @@ public final class PieceCompactor {
 
     /** Call it once, at the end. The piece may have no patch. */
     public byte[] toBytes() {
-return toBytes(TileSize.BASE);
-}
+        return toBytes(TileSize.BASE);
+    }
 
-/** Likewise, but a long tile's blocks are made as small as an ingest makes them. */
-public byte[] toBytes(TileSize size) {
-stacks.values().forEach(stack -> stack.writeTo(compacted, size != TileSize.BASE));
+    /** Likewise, but a long tile's blocks are made as small as an ingest makes them. */
+    public byte[] toBytes(TileSize size) {
+        stacks.values().forEach(stack -> stack.writeTo(compacted, size != TileSize.BASE));
         return compacted.toBytes();
     }
 

@@ -71,7 +71,9 @@ final class StepStack {
         List<byte[]> blocks = new ArrayList<>();
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(piece.count(
-                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block, wantsFewestBytes)));
+                    block < like.shape().leadingBlocks()
+                            ? verified(first.block(block))
+                            : layer(run, block, wantsFewestBytes)));
         }
         return EncodedPatch.of(
                 like.isOwned(),
@@ -88,7 +90,8 @@ final class StepStack {
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
         return ByteAlignedCodes.toBlock(
-                        frames, run.getFirst().source().patch().shape().cells(), wantsFewestBytes).join();
+                        frames, run.getFirst().source().patch().shape().cells(), wantsFewestBytes)
+                .join();
     }
 
     private static byte[] verified(byte[] block) {

@@ -39,7 +39,8 @@ public final class DatasetWire {
             message.setMetadata(encode(dataset.metadata()));
         }
         return message.setName(dataset.name())
-                .setGeneration(dataset.generation()).setTileSize(encode(dataset.tileSize()))
+                .setGeneration(dataset.generation())
+                .setTileSize(encode(dataset.tileSize()))
                 .setCancelledWidenings(dataset.cancelledWidenings())
                 .setHalo(ModelWire.encode(dataset.halo()))
                 .setIngestHalo(ModelWire.encode(dataset.ingestHalo()))
@@ -122,18 +123,21 @@ public final class DatasetWire {
                 decode(message.getTileSize()));
     }
 
-    public static DatasetProto.TileSize encode(TileSize size) { return DatasetProto.TileSize.valueOf(size.name()); }
+    public static DatasetProto.TileSize encode(TileSize size) {
+        return DatasetProto.TileSize.valueOf(size.name());
+    }
 
-public static TileSize decode(DatasetProto.TileSize size) {
-return switch (size) {
-case BASE -> TileSize.BASE;
-case LONG -> TileSize.LONG;
-case LONGEST -> TileSize.LONGEST;
-case UNRECOGNIZED -> throw new IllegalArgumentException("its tiles are of a size that this release does not know");
-};
-}
+    public static TileSize decode(DatasetProto.TileSize size) {
+        return switch (size) {
+            case BASE -> TileSize.BASE;
+            case LONG -> TileSize.LONG;
+            case LONGEST -> TileSize.LONGEST;
+            case UNRECOGNIZED ->
+                throw new IllegalArgumentException("its tiles are of a size that this release does not know");
+        };
+    }
 
-private static DatasetMetadataProto encode(DatasetMetadata metadata) {
+    private static DatasetMetadataProto encode(DatasetMetadata metadata) {
         DatasetMetadataProto.Builder message = DatasetMetadataProto.newBuilder()
                 .addAllAttributes(AttributeWire.encode(metadata.attributes()))
                 .setSpacingMillimetres(metadata.spacingMillimetres());

@@ -28,6 +28,8 @@ import org.trixel.simulation.scenario.Detours;
 import org.trixel.simulation.scenario.FourthSite;
 import org.trixel.simulation.scenario.Healing;
 import org.trixel.simulation.scenario.HungDisks;
+import org.trixel.simulation.scenario.LongStrays;
+import org.trixel.simulation.scenario.MixedSizes;
 import org.trixel.simulation.scenario.NearCopies;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
@@ -121,6 +123,8 @@ class SimulationTest {
             Map.entry("shared", SharedEntries.class),
             Map.entry("bulk", BulkIngests.class),
             Map.entry("timeless", TimelessSplits.class),
+            Map.entry("sizes", MixedSizes.class),
+            Map.entry("strays", LongStrays.class),
             Map.entry("backups", BackupSchedules.class),
             Map.entry("wiped", WipedSite.class),
             Map.entry("near", NearCopies.class),
@@ -255,6 +259,36 @@ class SimulationTest {
                         "pages of a timeless child",
                         "scan of a part of a leaf",
                         "worst loss in a timeless split");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void tilesOfMixedSizesAreSplitAndJoinedWhateverFails() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, MixedSizes.class).play(seeds(System.getProperty("seeds", "1-10")), JVMS);
+
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dsizes -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("pages of a base tile", "pages of a long tile", "split while its pages were awaited");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void theLastCopiesOfALongTileAreNotSwept() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, LongStrays.class).play(seeds(System.getProperty("seeds", "1-6")), JVMS);
+
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dstrays -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("repaired from strays", "strays of compacted batches kept");
     }
 
     @Test

@@ -36,9 +36,13 @@ public record Dataset(
                     name);
         }
         checkArgument(ingestHalo.covers(halo), "Ingests must store the halo that jobs rely on");
-if (tileSize != TileSize.BASE && (schema.isTimeless() || schema.geometry() instanceof Geometry.Swath)) {
-throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Only a grid with time steps can have %s tiles. Create '%s' with base tiles.", tileSize.label(), name);
-}
+        if (tileSize != TileSize.BASE && (schema.isTimeless() || schema.geometry() instanceof Geometry.Swath)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Only a grid with time steps can have %s tiles. Create '%s' with base tiles.",
+                    tileSize.label(),
+                    name);
+        }
     }
 
     public Dataset(String name, Schema schema, Halo halo, Map<String, String> readerOptions) {
@@ -51,10 +55,11 @@ throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Only a grid with time steps c
     }
 
     public Dataset with(TileSize size) {
-return new Dataset(name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata, size);
-}
+        return new Dataset(
+                name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata, size);
+    }
 
-/** As the catalog keeps it: see {@link RectilinearGrid#withoutUsualBounds}. */
+    /** As the catalog keeps it: see {@link RectilinearGrid#withoutUsualBounds}. */
     public Dataset withoutUsualBounds() {
         Schema kept =
                 schema.geometry() instanceof RectilinearGrid grid ? schema.with(grid.withoutUsualBounds()) : schema;

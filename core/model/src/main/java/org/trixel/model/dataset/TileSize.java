@@ -15,9 +15,9 @@ public enum TileSize {
     LONGEST(2, 256);
 
     /** Before this format of the catalog, every dataset has base tiles. */
-public static final int FIRST_FORMAT = 9;
+    public static final int FIRST_FORMAT = 9;
 
-private final int levelsAboveBase;
+    private final int levelsAboveBase;
     private final int baseBuckets;
 
     TileSize(int levelsAboveBase, int baseBuckets) {

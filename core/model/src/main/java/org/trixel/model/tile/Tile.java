@@ -30,16 +30,18 @@ public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> 
     }
 
     /** Whether they have a place and a time in common. */
-public boolean overlaps(Tile other) {
-return period.overlaps(other.period) && (trixel.contains(other.trixel) || other.trixel.contains(trixel));
-}
+    public boolean overlaps(Tile other) {
+        return period.overlaps(other.period) && (trixel.contains(other.trixel) || other.trixel.contains(trixel));
+    }
 
-/** Of tiles that overlap. */
-public Tile intersection(Tile other) {
-return new Tile(trixel.level() > other.trixel.level() ? trixel : other.trixel, period.intersection(other.period));
-}
+    /** Of tiles that overlap. */
+    public Tile intersection(Tile other) {
+        return new Tile(
+                trixel.level() > other.trixel.level() ? trixel : other.trixel, period.intersection(other.period));
+    }
 
-@Override public int compareTo(Tile other) {
+    @Override
+    public int compareTo(Tile other) {
         return ORDER.compare(this, other);
     }
 }

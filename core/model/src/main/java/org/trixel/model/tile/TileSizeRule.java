@@ -3,18 +3,16 @@ package org.trixel.model.tile;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import org.trixel.mesh.Htm;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
-import java.util.stream.IntStream;
-import org.trixel.mesh.Trixel;
-import org.trixel.model.dataset.Dataset;
 
 /** Judges which size of tile suits a grid. */
 public final class TileSizeRule {
     private static final double SPHERE_SQUARE_MILLIMETRES = 510e18;
 
-/** Along each axis. */
-private static final int SAMPLES = 32;
+    /** Along each axis. */
+    private static final int SAMPLES = 32;
 
     private TileSizeRule() {}
 
@@ -22,7 +20,7 @@ private static final int SAMPLES = 32;
     public static double cellsOfFullestTile(Dataset dataset, Tiling tiling) {
         return switch (dataset.schema().geometry()) {
             case RectilinearGrid grid -> fullestShare(grid, tiling.level()) * grid.rows() * grid.columns();
-case Geometry.CurvilinearGrid grid -> {
+            case Geometry.CurvilinearGrid grid -> {
                 double spacing = (double) dataset.metadata().spacingMillimetres();
                 double room = SPHERE_SQUARE_MILLIMETRES / (8L << 2 * tiling.level()) / (spacing * spacing);
                 yield Math.min(room, (double) grid.rows() * grid.columns());
@@ -36,9 +34,14 @@ case Geometry.CurvilinearGrid grid -> {
         for (int row = 0; row < SAMPLES; row++) {
             int latitude = grid.latitude((int) ((row + 0.5) * grid.rows() / SAMPLES));
             for (int column = 0; column < SAMPLES; column++) {
-                owners.add(Htm.idOf(latitude, grid.longitude((int) ((column + 0.5) * grid.columns() / SAMPLES)), level));
+                owners.add(
+                        Htm.idOf(latitude, grid.longitude((int) ((column + 0.5) * grid.columns() / SAMPLES)), level));
             }
         }
-        return (double) owners.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow() / owners.size();
+        return (double) owners.entrySet().stream()
+                        .mapToInt(Multiset.Entry::getCount)
+                        .max()
+                        .orElseThrow()
+                / owners.size();
     }
 }

@@ -44,15 +44,15 @@ public final class Tilings {
     }
 
     public boolean splitsInTime(Tile tile) {
-return !tile.isTimeless() && sizeOf(tile) == TileSize.BASE;
-}
+        return !tile.isTimeless() && sizeOf(tile) == TileSize.BASE;
+    }
 
-/** Names a tile's bucket among those of all sizes, which may start together. For the base size, it is the start. */
-public long bucketKeyOf(Tile tile) {
-return baseOf(tile).period().start() + sizeOf(tile).baseBuckets() - 1;
-}
+    /** Names a tile's bucket among those of all sizes, which may start together. For the base size, it is the start. */
+    public long bucketKeyOf(Tile tile) {
+        return baseOf(tile).period().start() + sizeOf(tile).baseBuckets() - 1;
+    }
 
-/** The tile, of its own size, from which another was split; or that one itself. */
+    /** The tile, of its own size, from which another was split; or that one itself. */
     public Tile baseOf(Tile tile) {
         return of(sizeOf(tile)).baseOf(tile);
     }

@@ -1,9 +1,5 @@
 package org.trixel.piece.cut;
 
-import org.trixel.model.error.TrixelException;
-import org.trixel.model.error.ErrorCode;
-import org.trixel.model.time.Durations;
-import org.trixel.model.dataset.TileSize;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,7 +9,11 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.TileSize;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -54,8 +54,12 @@ public final class PieceCutter implements AutoCloseable {
         this.units = new UnitList(dataset.schema());
         HaloCost cost = new HaloCost(dataset.schema(), dataset.ingestHalo(), tiling);
         cost.checkPiecesOfAStep();
-        CutBudget budget =
-                new CutBudget(budgetBytes, dataset.schema().layerCount(), (int) cost.encodedCopies(), cutterLimits, dataset.tileSize() != TileSize.BASE);
+        CutBudget budget = new CutBudget(
+                budgetBytes,
+                dataset.schema().layerCount(),
+                (int) cost.encodedCopies(),
+                cutterLimits,
+                dataset.tileSize() != TileSize.BASE);
         this.staging = new StagingArea(
                 budget, new BatchPlanner(budget, dataset.schema().isTimeless(), sink));
         this.unitCutter = newUnitCutter(tiling, budget);
@@ -96,20 +100,26 @@ public final class PieceCutter implements AutoCloseable {
     }
 
     /** Timeless tiles are all of the base size, so no other size has a place for the second copy of a long step. */
-private IngestUnit.Step checked(IngestUnit.Step step, Tiling tiling) {
-if (dataset.tileSize() != TileSize.BASE && step.isLong(tiling.bucketMillis())) {
-throw new TrixelException(ErrorCode.LIMIT_EXCEEDED,
-"The step of %s spans over %s, which is the most that the %s tiles of dataset '%s' take. Nothing was ingested. Put such steps in a dataset that is created with '--tiles base'.",
-dataset.schema().calendar().format(step.time()), Durations.format(IngestUnit.Step.MAX_BUCKETS_SPANNED * tiling.bucketMillis()), dataset.tileSize().label(), dataset.name());
-}
-return step;
-}
+    private IngestUnit.Step checked(IngestUnit.Step step, Tiling tiling) {
+        if (dataset.tileSize() != TileSize.BASE && step.isLong(tiling.bucketMillis())) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The step of %s spans over %s, which is the most that the %s tiles of dataset '%s' take. Nothing was ingested. Put such steps in a dataset that is created with '--tiles base'.",
+                    dataset.schema().calendar().format(step.time()),
+                    Durations.format(IngestUnit.Step.MAX_BUCKETS_SPANNED * tiling.bucketMillis()),
+                    dataset.tileSize().label(),
+                    dataset.name());
+        }
+        return step;
+    }
 
-private UnitCutter newUnitCutter(Tiling tiling, CutBudget budget) {
+    private UnitCutter newUnitCutter(Tiling tiling, CutBudget budget) {
         HaloRule rule = new HaloRule(dataset.ingestHalo());
         PointTrixelMapper points = new PointTrixelMapper(rule, tiling.level(), budget.patchCells());
         Function<IngestUnit.Step, Set<TimeRange>> bucketsOf =
-                step -> dataset.schema().isTimeless() ? Set.of(TimeRange.ALWAYS) : rule.bucketsOf(checked(step, tiling), tiling);
+                step -> dataset.schema().isTimeless()
+                        ? Set.of(TimeRange.ALWAYS)
+                        : rule.bucketsOf(checked(step, tiling), tiling);
         return switch (dataset.schema().geometry()) {
             case RectilinearGrid grid ->
                 new GridCutter(new GridTrixelMapper(grid, rule, tiling.level()), bucketsOf, budget, staging);

@@ -142,7 +142,14 @@ final class StagedBand {
                 for (int index = 0; index < groups.size(); index++) {
                     PatchGroup group = groups.get(index);
                     sink.accept(new StagedPatches(
-                            group, index, isHome && group.isInside(), units, frames, positions, budget.wantsFewestBytes(), OptionalInt.empty()));
+                            group,
+                            index,
+                            isHome && group.isInside(),
+                            units,
+                            frames,
+                            positions,
+                            budget.wantsFewestBytes(),
+                            OptionalInt.empty()));
                 }
             }
         }

@@ -29,7 +29,8 @@ record StagedPatches(
         PatchSteps steps,
         List<SpooledRecords> frames,
         @Nullable SpooledRecords positions,
-        boolean wantsFewestBytes, OptionalInt encodedBytes) {
+        boolean wantsFewestBytes,
+        OptionalInt encodedBytes) {
     /** At least what a block adds to its frames and their lengths. */
     static final int BLOCK_BYTES = 64;
 
@@ -56,7 +57,8 @@ record StagedPatches(
     /** Encodes them once, only to learn their size. */
     StagedPatches measured(int layers) {
         int bytes = encode(layers).stream().mapToInt(EncodedPatch::size).sum();
-        return new StagedPatches(group, index, isOwned, steps, frames, positions, wantsFewestBytes, OptionalInt.of(bytes));
+        return new StagedPatches(
+                group, index, isOwned, steps, frames, positions, wantsFewestBytes, OptionalInt.of(bytes));
     }
 
     /** Reads the frames, and joins those of each patch and layer into a block. */

@@ -107,9 +107,7 @@ public final class TileMap {
 
     /** The leaves that share cells with any tile, even one that this map does not know. */
     public List<Tile> leavesOver(Tile tile) {
-        return leaves(
-                tilings().baseOf(tile),
-                tile::overlaps);
+        return leaves(tilings().baseOf(tile), tile::overlaps);
     }
 
     /** The smallest tile that contains any tile, among the leaves and the tiles that they were split from. */

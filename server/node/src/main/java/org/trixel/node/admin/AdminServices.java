@@ -1,6 +1,5 @@
 package org.trixel.node.admin;
 
-import org.trixel.model.dataset.TileSize;
 import static org.trixel.node.auth.AccessRole.CLIENT;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
@@ -17,6 +16,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DataServices;
@@ -132,9 +132,9 @@ public final class AdminServices {
             catalog.requireFormat(9, "A grid whose bounds do not lie midway between its centres", timeout);
         }
         if (dataset.tileSize() != TileSize.BASE) {
-catalog.requireFormat(TileSize.FIRST_FORMAT, "A dataset with long tiles", timeout);
-}
-witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
+            catalog.requireFormat(TileSize.FIRST_FORMAT, "A dataset with long tiles", timeout);
+        }
+        witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();
     }
 

@@ -1,11 +1,10 @@
 package org.trixel.node.data;
 
-import com.google.common.collect.Lists;
-import org.trixel.protocol.rpc.TaskGroup;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Striped;
@@ -37,6 +36,7 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PagesRequest;
@@ -65,8 +65,8 @@ public final class SitePieces {
 
     private record Page(Copy copy, int number) {}
 
-/** A batch's piece of a leaf. */
-public record Wanted(StoredBatch batch, Tile tile) {}
+    /** A batch's piece of a leaf. */
+    public record Wanted(StoredBatch batch, Tile tile) {}
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -87,8 +87,11 @@ public record Wanted(StoredBatch batch, Tile tile) {}
         long room = Math.min(HEAPS_ON_DISK * heapBytes, scratch.toFile().getUsableSpace() / FREE_DISK_SHARE);
         pagesOnDisk = new PageFile<>(scratch.resolve("pages"), room, store::hasRoom);
         // As many as there may be pages on disk, since a small piece has only one.
-copies = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(heapBytes * HEAPS_ON_DISK / PagedBytes.PAGE_BYTES).build();
-pages = CacheBuilder.newBuilder()
+        copies = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(heapBytes * HEAPS_ON_DISK / PagedBytes.PAGE_BYTES)
+                .build();
+        pages = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumWeight(heapBytes / HEAP_SHARE)
                 .weigher((Page _, ByteString page) -> page.size() + BYTES_A_CACHED_PAGE)
@@ -108,20 +111,24 @@ pages = CacheBuilder.newBuilder()
     }
 
     /** Fetches the first pages of those that are not known here, side by side. A failure is left for {@link #open} to meet. */
-public void prefetch(List<Wanted> wanted, JobTrafficCounter traffic) {
-List<Wanted> unknown = wanted.stream().filter(each -> copies.getIfPresent(new PieceKey(each.batch().id(), each.tile())) == null).toList();
-if (unknown.size() > 1) {
-TaskGroup.forEach(Lists.partition(unknown, Math.ceilDiv(unknown.size(), CALLS_AT_ONCE)), some -> {
-try {
-some.forEach(each -> open(each.batch(), each.tile(), traffic));
-} catch (TrixelException e) {
-if (e.code() != ErrorCode.DATA_UNAVAILABLE) { throw e; }
-}
-});
-}
-}
+    public void prefetch(List<Wanted> wanted, JobTrafficCounter traffic) {
+        List<Wanted> unknown = wanted.stream()
+                .filter(each -> copies.getIfPresent(new PieceKey(each.batch().id(), each.tile())) == null)
+                .toList();
+        if (unknown.size() > 1) {
+            TaskGroup.forEach(Lists.partition(unknown, Math.ceilDiv(unknown.size(), CALLS_AT_ONCE)), some -> {
+                try {
+                    some.forEach(each -> open(each.batch(), each.tile(), traffic));
+                } catch (TrixelException e) {
+                    if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
+                        throw e;
+                    }
+                }
+            });
+        }
+    }
 
-/** The tile map by which pieces are found. */
+    /** The tile map by which pieces are found. */
     public TileMap map() {
         return catalog.tileMap();
     }
@@ -181,7 +188,10 @@ if (e.code() != ErrorCode.DATA_UNAVAILABLE) { throw e; }
         throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node of this site has %s.", key);
     }
 
-    private void keep(Page page, ByteString bytes) { pages.put(page, bytes); pagesOnDisk.put(page, bytes); }
+    private void keep(Page page, ByteString bytes) {
+        pages.put(page, bytes);
+        pagesOnDisk.put(page, bytes);
+    }
 
     private Optional<PiecePages> ask(Member source, PagesRequest request, JobTrafficCounter traffic) {
         List<PiecePages> replies = new ArrayList<>();

@@ -61,6 +61,7 @@ final class Rewriter {
             "org/trixel/catalog/state/commands/Installation.workOfEntry",
             "org/trixel/catalog/placement/TimelessPlacement.maxValuesOnEveryNode",
             "org/trixel/node/query/merge/HeavyPartners.margin",
+            "org/trixel/node/query/plan/ScanTiles.heaviest",
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/compute/ChunkMerge.bands",
             "org/trixel/node/query/coordinator/ResultPath.gainsFor",

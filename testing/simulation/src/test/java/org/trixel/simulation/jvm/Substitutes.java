@@ -21,6 +21,7 @@ import org.trixel.catalog.rebalance.RebalancePlanner;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.query.coordinator.ResultPath;
@@ -107,6 +108,11 @@ public final class Substitutes {
     /** All simulated pieces are about as small, so the schedule says whether partners are heavy. */
     public static double margin() {
         return Host.current().world().hasHeavyPartners() ? Double.MIN_NORMAL : Double.MAX_VALUE;
+    }
+
+    /** Each merger draws its own, since they need not agree. */
+    public static TileSize heaviest(Map<TileSize, Double> bytes, int siteNodes) {
+        return Host.current().world().dice().pick(List.copyOf(bytes.keySet()));
     }
 
     public static int groupsPerChunk(Grouping grouping) {

@@ -37,6 +37,14 @@ public final class Cluster {
     }
 
     public Cluster(Host director, Path folder, int nodesPerSite) {
+        this(
+                director,
+                folder,
+                nodesPerSite,
+                new Tiling(director.world().dice().pick(List.of(0, 0, 0, 0, 1)), Calendar.DAY_MILLIS));
+    }
+
+    public Cluster(Host director, Path folder, int nodesPerSite, Tiling tiling) {
         this.world = director.world();
         this.folder = folder;
         federation = new Federation(
@@ -44,7 +52,7 @@ public final class Cluster {
                         .flatMap(
                                 site -> IntStream.rangeClosed(1, nodesPerSite).mapToObj(number -> member(site, number)))
                         .toList(),
-                new Tiling(world.dice().pick(List.of(0, 0, 0, 0, 1)), Calendar.DAY_MILLIS));
+                tiling);
         links = new Links(world.dice());
         sockets = new Sockets(world, links);
         log = new CatalogLog(director, links, federation);

@@ -14,8 +14,8 @@ public record Cell(int lat, int lon, IngestUnit.Step step, int value) {
         return step.time();
     }
 
-    boolean isLong() {
-        return step.bounds().length() > 6 * Archive.STEP_MILLIS;
+    boolean isLong(long bucketMillis) {
+        return step.bounds().length() > 3 * bucketMillis;
     }
 
     double kilometresTo(Cell other) {

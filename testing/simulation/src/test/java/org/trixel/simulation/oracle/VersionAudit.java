@@ -127,10 +127,14 @@ public final class VersionAudit {
                 .map(cell -> cell.isTimeless() ? -cell.value() : cell.value())
                 .sorted()
                 .toList();
+        long bucketMillis = catalog.federation()
+                .tilings()
+                .of(catalog.datasetById(dataset).orElseThrow())
+                .bucketMillis();
         List<Integer> right = history.cells(archive, version).stream()
                 .flatMap(cell -> archive == Archive.LAND
                         ? Stream.of(-cell.value())
-                        : cell.isLong() ? Stream.of(cell.value(), -cell.value()) : Stream.of(cell.value()))
+                        : cell.isLong(bucketMillis) ? Stream.of(cell.value(), -cell.value()) : Stream.of(cell.value()))
                 .sorted()
                 .toList();
         world.check(

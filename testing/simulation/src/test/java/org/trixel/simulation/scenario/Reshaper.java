@@ -11,10 +11,12 @@ import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tilings;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.oracle.Archive;
@@ -48,6 +50,20 @@ final class Reshaper {
     void favourTimelessTiles() {
         hot = hot.stream()
                 .flatMap(tile -> Stream.of(Tile.timeless(tile.trixel()), Tile.timeless(tile.trixel()), tile))
+                .toList();
+    }
+
+    /** From now on, the changes concern tiles of all sizes round the hot ones. Some of those start together. */
+    void addLongTiles() {
+        Tilings tilings = cluster.initialMembers().tilings();
+        hot = dice
+                .shuffled(Archive.tiles(tilings.base()).stream()
+                        .filter(tile -> tile.period().start() % Archive.STEP_MILLIS == 0)
+                        .toList())
+                .subList(0, hot.size())
+                .stream()
+                .flatMap(tile -> Stream.of(TileSize.values())
+                        .map(size -> tilings.of(size).baseOf(tile)))
                 .toList();
     }
 
@@ -115,7 +131,7 @@ final class Reshaper {
     private void split(Catalog catalog, Tile leaf) {
         TileMap map = catalog.view().tileMap();
         if (map.splitOf(leaf).isEmpty() && map.lineage(leaf).size() < 3) {
-            Shape shape = leaf.isTimeless() ? SHAPES.getFirst() : dice.pick(SHAPES);
+            Shape shape = !map.tilings().splitsInTime(leaf) ? SHAPES.getFirst() : dice.pick(SHAPES);
             List<Integer> slots = TileSplit.childrenOf(leaf, shape.levels(), shape.parts()).stream()
                     .map(_ -> drawSlotAtTheSitesOf(map, leaf))
                     .toList();

@@ -60,6 +60,7 @@ final class Scenario {
     private Optional<Healing> outages = Optional.empty();
 
     private boolean splitsTimeless;
+    private Runnable beforeTheLoss = () -> {};
     private Consumer<Roster> changeOfMembers = Roster::change;
 
     /** @param strike what each of the storm's faults does */
@@ -171,6 +172,27 @@ final class Scenario {
         play();
     }
 
+    void playWithMixedSizes() {
+        users.chooseTileSizes(archive -> MixedSizes.drawSize(archive, dice));
+        reshaper.addLongTiles();
+        if (dice.chance(0.3)) {
+            world.makePartnersHeavy();
+        }
+        if (dice.chance(0.3)) {
+            users.askForAnalyses();
+        }
+        if (dice.chance(0.2)) {
+            users.ingestInParts();
+        }
+        MixedSizes script = new MixedSizes(cluster, reshaper, users);
+        script.tally();
+        beforeTheLoss = () -> {
+            script.splitBetweenReads();
+            awaitOrder(false);
+        };
+        play();
+    }
+
     void playWithBackups() {
         backups = Optional.of(new BackupSchedules(cluster, requests));
         play();
@@ -221,6 +243,7 @@ final class Scenario {
             new LateWrite(cluster, requests, users).play();
             awaitOrder(false);
         }
+        beforeTheLoss.run();
         if (outages.isPresent()) {
             outages.get().play(() -> awaitOrder(false));
         } else if (splitsTimeless) {
@@ -306,7 +329,7 @@ final class Scenario {
         if (growth.reshapes() && dice.chance(0.3)) {
             taskGroup.start(() -> {
                 InterruptibleWaits.sleep(dice.millis(100, 6000));
-                users.split(reshaper.drawHotTile());
+                users.split(reshaper.drawHotTile(), cluster.initialMembers().tilings());
             });
         }
         if (growth.drops()) {

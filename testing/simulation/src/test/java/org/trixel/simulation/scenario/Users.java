@@ -9,16 +9,19 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.trixel.catalog.v1.Command;
 import org.trixel.client.JobReport;
 import org.trixel.client.PartLimits;
 import org.trixel.client.ProgressListener;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -60,6 +63,7 @@ final class Users {
     private final List<Question> asked = new ArrayList<>();
     private boolean asksForAnalyses;
     private boolean asksAgain;
+    private Function<Archive, TileSize> tileSizes = _ -> TileSize.BASE;
     private PartLimits partLimits = PartLimits.DEFAULT;
 
     Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
@@ -83,6 +87,11 @@ final class Users {
 
     void askForAnalyses() {
         asksForAnalyses = true;
+    }
+
+    /** It is asked at each creation. */
+    void chooseTileSizes(Function<Archive, TileSize> choice) {
+        tileSizes = choice;
     }
 
     void askAgain() {
@@ -124,7 +133,10 @@ final class Users {
     }
 
     void create(Archive archive) {
-        requests.make("create", archive, client -> client.createDataset(archive.dataset()));
+        requests.make(
+                "create",
+                archive,
+                client -> client.createDataset(archive.dataset().with(tileSizes.apply(archive))));
     }
 
     /** An earlier try may yet arrive. */
@@ -134,7 +146,7 @@ final class Users {
                     "creation anew",
                     archive,
                     code -> code == ErrorCode.DATASET_EXISTS && promises.exists(archive),
-                    client -> client.createDataset(archive.dataset()));
+                    client -> client.createDataset(archive.dataset().with(tileSizes.apply(archive))));
         }
     }
 
@@ -214,8 +226,8 @@ final class Users {
     }
 
     /** Of a base tile, which no view can fail to know. */
-    void split(Tile tile) {
-        int levels = tile.isTimeless() ? 1 : dice.between(0, 1);
+    void split(Tile tile, Tilings tilings) {
+        int levels = !tilings.splitsInTime(tile) ? 1 : dice.between(0, 1);
         requests.make(
                 "split by hand",
                 tile,

@@ -1,17 +1,17 @@
 package org.trixel.cli.dataset;
 
-import org.trixel.cli.command.Choices;
-import org.trixel.model.dataset.TileSize;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.trixel.cli.command.Choices;
 import org.trixel.cli.command.SnapshotOption;
 import org.trixel.cli.mosaic.Mosaic;
 import org.trixel.client.DatasetInfo;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
@@ -60,17 +60,23 @@ public final class DatasetCommand {
                         "--like is a folder or a wildcard, whose files each have a rectangle of one timeless grid.")
         boolean mosaic;
 
-        @Option(names = "--tiles", paramLabel = "SIZE", description = "Pins the size of its tiles: base, long or longest.")
-Optional<String> tiles = Optional.empty();
+        @Option(
+                names = "--tiles",
+                paramLabel = "SIZE",
+                description = "Pins the size of its tiles: base, long or longest.")
+        Optional<String> tiles = Optional.empty();
 
-@Mixin HaloOptions halo;
+        @Mixin
+        HaloOptions halo;
 
-@Mixin SampleOptions reader;
+        @Mixin
+        SampleOptions reader;
 
         @Override
         public void run() {
-            Optional<TileSize> pinned = tiles.map(word -> Choices.parse("size of tile", word, List.of(TileSize.values())));
-List<Path> files = mosaic ? Mosaic.Tiles.of(List.of(like)).files() : List.of(like);
+            Optional<TileSize> pinned =
+                    tiles.map(word -> Choices.parse("size of tile", word, List.of(TileSize.values())));
+            List<Path> files = mosaic ? Mosaic.Tiles.of(List.of(like)).files() : List.of(like);
             FileReaders.SampleFile sample = FileReaders.sample(files.getFirst(), reader.toReading());
             Schema schema = mosaic
                     ? Mosaic.schemaOf(
@@ -78,11 +84,14 @@ List<Path> files = mosaic ? Mosaic.Tiles.of(List.of(like)).files() : List.of(lik
                             files,
                             file -> FileReaders.sample(file, reader.toReading()).schema())
                     : sample.schema();
-            var dataset =
-                    new Dataset(name, schema, halo.orDefault(), sample.reading().toMap()).with(sample.metadata()).with(pinned.orElse(TileSize.BASE));
+            var dataset = new Dataset(
+                            name, schema, halo.orDefault(), sample.reading().toMap())
+                    .with(sample.metadata())
+                    .with(pinned.orElse(TileSize.BASE));
             DatasetView view = request("Creating " + name, (client, _) -> {
                 client.createDataset(dataset, halo.force);
-                return DatasetView.ofEmpty(dataset.with(client.dataset(name).dataset().tileSize()));
+                return DatasetView.ofEmpty(
+                        dataset.with(client.dataset(name).dataset().tileSize()));
             });
             sample.leftOut().forEach((path, reason) -> terminal().note("Left out %s: %s".formatted(path, reason)));
             terminal().answer(view, view::describe);

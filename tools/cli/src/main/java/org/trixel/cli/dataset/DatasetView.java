@@ -51,7 +51,8 @@ record DatasetView(
         List<VariableView> variables,
         double haloKm,
         String haloTime,
-        @Nullable PendingHalo pendingHalo, String tiles,
+        @Nullable PendingHalo pendingHalo,
+        String tiles,
         Map<String, String> readerOptions,
         long units,
         @Nullable String firstTime,
@@ -122,7 +123,9 @@ record DatasetView(
                 dataset.halo().millimetres() / 1e6,
                 Durations.format(dataset.halo().millis()),
                 dataset.hasPendingWidening() ? PendingHalo.of(dataset.ingestHalo()) : null,
-                dataset.tileSize().label(), dataset.readerOptions(), info.units(),
+                dataset.tileSize().label(),
+                dataset.readerOptions(),
+                info.units(),
                 info.times()
                         .map(times -> schema.calendar().format(times.start()))
                         .orElse(null),
@@ -184,7 +187,7 @@ record DatasetView(
             rows.add(List.of("pending halo", pendingHalo.describe()));
         }
         rows.add(List.of("tiles", tiles));
-Reading.describe(readerOptions).forEach(line -> rows.add(List.of("reading", line)));
+        Reading.describe(readerOptions).forEach(line -> rows.add(List.of("reading", line)));
         madeBy.forEach(save -> rows.add(List.of("saved", save.describe())));
         rows.add(List.of("holds", holds() + (firstTime == null ? "" : ", " + firstTime + " to " + lastTime)));
         rows.add(List.of("cells", HumanFormat.count(cells) + ", in " + HumanFormat.bytes(bytes) + " a copy"));

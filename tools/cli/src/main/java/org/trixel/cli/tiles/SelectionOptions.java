@@ -1,17 +1,17 @@
 package org.trixel.cli.tiles;
 
-import org.trixel.model.dataset.TileSize;
-import org.trixel.cli.command.Choices;
-import org.trixel.protocol.DatasetWire;
 import java.util.List;
 import java.util.Optional;
+import org.trixel.cli.command.Choices;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.TileSelectionProto;
 import picocli.CommandLine.Option;
@@ -34,16 +34,20 @@ final class SelectionOptions {
     @Option(names = "--timeless", description = "The tiles of masks and monthly data, instead of those of a time.")
     boolean isTimeless;
 
-    @Option(names = "--tiles", paramLabel = "SIZE", description = "Only tiles of this size: base, long or longest. A split is of base tiles otherwise.")
-Optional<String> size = Optional.empty();
+    @Option(
+            names = "--tiles",
+            paramLabel = "SIZE",
+            description = "Only tiles of this size: base, long or longest. A split is of base tiles otherwise.")
+    Optional<String> size = Optional.empty();
 
-TileSelectionProto selection() {
+    TileSelectionProto selection() {
         if (isTimeless && !time.isEmpty()) {
             throw refusal("Give --time or --timeless, not both.");
         }
         TileSelectionProto.Builder selection = TileSelectionProto.newBuilder();
         trixel.ifPresent(selection::setTrixel);
-size.ifPresent(word -> selection.setSize(DatasetWire.encode(Choices.parse("size of tile", word, List.of(TileSize.values())))));
+        size.ifPresent(word ->
+                selection.setSize(DatasetWire.encode(Choices.parse("size of tile", word, List.of(TileSize.values())))));
         if (!position.isEmpty()) {
             selection.setTrixel(finestTrixel());
         }

@@ -56,7 +56,8 @@ public final class SplitCommand extends ClientCommand {
     @Override
     public void run() {
         TileSelectionProto given = tiles.selection();
-TileSelectionProto selection = given.toBuilder().setSize(given.getSize()).build();
+        TileSelectionProto selection =
+                given.toBuilder().setSize(given.getSize()).build();
         if (!selection.hasTrixel() || !selection.hasTimes()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

@@ -32,12 +32,12 @@ public final class ByteAlignedCodes {
 
     /** As {@link FrameEncoder#toBlockParts}, with the codes padded, as {@link Differences} if those are on, or as they are, whichever is shortest. */
     public static BlockParts toBlock(List<byte[]> frames, CellMask cells) {
-return toBlock(frames, cells, /* wantsFewestBytes= */ false);
-}
+        return toBlock(frames, cells, /* wantsFewestBytes= */ false);
+    }
 
     /** @param wantsFewestBytes for long tiles, whose scans are short anyway: it has {@link Differences} tried in any case */
-public static BlockParts toBlock(List<byte[]> frames, CellMask cells, boolean wantsFewestBytes) {
-boolean triesDifferences = wantsFewestBytes || WRITES_DIFFERENCES;
+    public static BlockParts toBlock(List<byte[]> frames, CellMask cells, boolean wantsFewestBytes) {
+        boolean triesDifferences = wantsFewestBytes || WRITES_DIFFERENCES;
         BlockParts block = FrameEncoder.toBlockParts(frames);
         boolean isCompressed = ChecksummedBlock.isCompressed(block);
         FrameReader stored = new FrameReader(block.join(), frames.size(), cells);

@@ -1,6 +1,5 @@
 package org.trixel.catalog.state.commands;
 
-import org.trixel.model.dataset.TileSize;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
@@ -22,6 +21,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
@@ -123,7 +123,9 @@ final class ManifestCheck {
 
     private void checkTile(Tile tile, Dataset dataset) {
         Tiling tiling = tilings.of(dataset);
-        boolean hasLongSteps = tile.isTimeless() && dataset.schema().timing() == Schema.Timing.BOUNDED && dataset.tileSize() == TileSize.BASE;
+        boolean hasLongSteps = tile.isTimeless()
+                && dataset.schema().timing() == Schema.Timing.BOUNDED
+                && dataset.tileSize() == TileSize.BASE;
         TimeRange period = dataset.schema().isTimeless() || hasLongSteps
                 ? TimeRange.ALWAYS
                 : tiling.bucketOf(tile.period().start());

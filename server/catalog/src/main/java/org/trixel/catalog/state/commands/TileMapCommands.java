@@ -218,10 +218,12 @@ record TileMapCommands(StateTransition transition) {
         checkArgument(record.getSlotsCount() <= TileSplit.MAX_CHILDREN, "a split has too many slots");
         TileSplit split = charged(TileMapTable.decode(record));
         Tile tile = split.tile();
-TileSize size = map.tilings().sizeOf(tile);
+        TileSize size = map.tilings().sizeOf(tile);
         checkArgument(
                 split.isPending()
-                        && (size == TileSize.BASE || (split.parts() == 1 && transition.head().getFormat() >= TileSize.FIRST_FORMAT)) && tile.trixel().level() >= map.tilings().of(size).level()
+                        && (size == TileSize.BASE
+                                || (split.parts() == 1 && transition.head().getFormat() >= TileSize.FIRST_FORMAT))
+                        && tile.trixel().level() >= map.tilings().of(size).level()
                         && (!tile.isTimeless()
                                 || TimelessPlacement.isIn(transition.head().getFormat()))
                         && map.isLeaf(tile)

@@ -1,7 +1,5 @@
 package org.trixel.node.maintenance.compaction;
 
-import org.trixel.model.dataset.TileSize;
-import org.trixel.model.tile.Tilings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -21,6 +19,8 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.TileSize;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.CompactionSettings;
@@ -186,10 +186,11 @@ final class CompactionBacklog {
             return TimeRange.ALWAYS;
         }
         if (!batch.ownedTimes().isEmpty()) {
-return batch.ownedTimes().getFirst().period();
-}
-Tilings tilings = catalog.tileMap().tilings();
-TileSize size = batch.footprint().stream().findFirst().map(tilings::sizeOf).orElse(TileSize.BASE);
-return tilings.of(size).bucketOf(batch.times().start());
+            return batch.ownedTimes().getFirst().period();
+        }
+        Tilings tilings = catalog.tileMap().tilings();
+        TileSize size =
+                batch.footprint().stream().findFirst().map(tilings::sizeOf).orElse(TileSize.BASE);
+        return tilings.of(size).bucketOf(batch.times().start());
     }
 }

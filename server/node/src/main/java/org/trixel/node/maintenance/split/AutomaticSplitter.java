@@ -122,7 +122,9 @@ public final class AutomaticSplitter implements MaintenancePlanner {
 
     private List<ChildPlacement.Plan> plans(List<HotTile> tiles, TileMap map) {
         Map<Tile, List<SplitForecast>> forecasts = proposer.estimate(
-                tiles.stream().map(hot -> hot.tileLoad().tile()).toList(), tile -> SplitShape.possibleFor(tile, map.tilings()), map);
+                tiles.stream().map(hot -> hot.tileLoad().tile()).toList(),
+                tile -> SplitShape.possibleFor(tile, map.tilings()),
+                map);
         List<ChildPlacement.Plan> plans = new ArrayList<>();
         for (HotTile hot : tiles) {
             Tile tile = hot.tileLoad().tile();

@@ -107,10 +107,10 @@ public final class ManualSplit {
     private void check(Tile tile) {
         TileMap map = catalog.view().tileMap();
         shape.childrenOf(tile);
-if (shape.parts() > 1 && !map.tilings().splitsInTime(tile)) {
-throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Long tiles can be split only in space.");
-}
-if (!map.isLeaf(tile) && !map.isSplit(tile)) {
+        if (shape.parts() > 1 && !map.tilings().splitsInTime(tile)) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Long tiles can be split only in space.");
+        }
+        if (!map.isLeaf(tile) && !map.isSplit(tile)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The map has no tile of trixel %d with that period. `trixel map` lists those that it has.",

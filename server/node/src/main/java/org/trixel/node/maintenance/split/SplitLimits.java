@@ -1,12 +1,12 @@
 package org.trixel.node.maintenance.split;
 
-import org.trixel.model.dataset.TileSize;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
@@ -41,7 +41,8 @@ final class SplitLimits {
         long shortest =
                 tiles.stream().mapToLong(tile -> tile.period().length()).min().orElseThrow() / shape.parts();
         for (Dataset dataset : catalog.datasets()) {
-            if (!dataset.schema().isTimeless() && dataset.tileSize() == TileSize.BASE
+            if (!dataset.schema().isTimeless()
+                    && dataset.tileSize() == TileSize.BASE
                     && HaloCost.copiesInTime(dataset.ingestHalo(), shortest) > HaloCost.MAX_COPIES) {
                 throw new TrixelException(
                         ErrorCode.LIMIT_EXCEEDED,

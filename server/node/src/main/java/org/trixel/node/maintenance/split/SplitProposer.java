@@ -103,8 +103,7 @@ final class SplitProposer {
     private LoadSurvey surveyFor(List<ChildPlacement.Plan> plans, TileMap map) {
         LoadRequest.Builder request = LoadRequest.newBuilder().setWithTimeless(true);
         plans.stream()
-                .map(plan ->
-                        map.tilings().bucketKeyOf(plan.tileLoad().tile()))
+                .map(plan -> map.tilings().bucketKeyOf(plan.tileLoad().tile()))
                 .distinct()
                 .forEach(request::addBuckets);
         return LoadSurvey.take(network, map.federation().members(), request.build());

@@ -1,10 +1,10 @@
 package org.trixel.node.maintenance.split;
 
-import org.trixel.model.tile.Tilings;
 import java.util.ArrayList;
 import java.util.List;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tilings;
 import org.trixel.protocol.v1.SplitShapeProto;
 
 /** A way to split a tile: into 4^{@code levels} trixels, times {@code parts} equal periods. */

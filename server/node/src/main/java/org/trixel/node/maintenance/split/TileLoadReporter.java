@@ -57,7 +57,10 @@ public final class TileLoadReporter {
     public NodeLoadReport report(LoadRequest request) {
         InterruptibleWaits.acquire(turns, 1);
         try {
-            return report(TileSelection.of(request.getSelection(), catalog.federation().tilings()), request);
+            return report(
+                    TileSelection.of(
+                            request.getSelection(), catalog.federation().tilings()),
+                    request);
         } finally {
             turns.release();
         }

@@ -1,6 +1,5 @@
 package org.trixel.node.maintenance.split;
 
-import org.trixel.model.dataset.TileSize;
 import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -51,7 +51,8 @@ public final class TileMapService {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "A map lists from 1 to %d tiles, not %d.", MAX_LEAVES, limit);
         }
-        TileSelection selection = TileSelection.of(request.getSelection(), catalog.view().federation().tilings());
+        TileSelection selection = TileSelection.of(
+                request.getSelection(), catalog.view().federation().tilings());
         catalog.sync(CATALOG_TIMEOUT);
         TileMap map = catalog.view().tileMap();
         List<Member> members = map.federation().members();
@@ -76,7 +77,9 @@ public final class TileMapService {
     /** Asks for one tile more than the limit, to tell whether there are more. */
     private static LoadRequest loadRequest(MapRequest request) {
         LoadRequest.Builder load = LoadRequest.newBuilder().setLimit(request.getLimit() + 1);
-        if (request.getSelection().hasTimes() || request.getSelection().hasTrixel() || request.getSelection().hasSize()) {
+        if (request.getSelection().hasTimes()
+                || request.getSelection().hasTrixel()
+                || request.getSelection().hasSize()) {
             load.setSelection(request.getSelection());
         }
         return load.build();

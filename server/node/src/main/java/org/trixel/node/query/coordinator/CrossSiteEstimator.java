@@ -306,7 +306,11 @@ final class CrossSiteEstimator {
 
     private Map<Trixel, List<Tile>> leavesByTrixel(JobPlan plan, Dataset dataset, int level, TimeRange times) {
         YieldPoint.offer();
-        return Streams.stream(plan.baseTiles(dataset, Trixel.all(plan.tilingOf(dataset).level()), times, _ -> true)) .flatMap(base -> catalog.tileMap().leaves(base, _ -> true).stream()) .collect(Collectors.groupingBy(tile -> tile.trixel().ancestor(Math.min(level, tile.trixel().level()))));
+        return Streams.stream(plan.baseTiles(
+                        dataset, Trixel.all(plan.tilingOf(dataset).level()), times, _ -> true))
+                .flatMap(base -> catalog.tileMap().leaves(base, _ -> true).stream())
+                .collect(Collectors.groupingBy(tile ->
+                        tile.trixel().ancestor(Math.min(level, tile.trixel().level()))));
     }
 
     private static Stream<Member> anyOf(List<Member> nodes, Tile tile) {

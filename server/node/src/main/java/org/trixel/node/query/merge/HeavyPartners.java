@@ -1,6 +1,5 @@
 package org.trixel.node.query.merge;
 
-import org.trixel.model.dataset.TileSize;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -28,6 +27,7 @@ import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
@@ -61,7 +61,8 @@ final class HeavyPartners {
         this.chunk = chunk;
         this.catalog = catalog;
         siteNodes = Math.max(1, catalog.federation().membersAt(site).size());
-        buckets = Math.ceil((double) plan.job().time().length() / plan.tilings().base().bucketMillis());
+        buckets = Math.ceil(
+                (double) plan.job().time().length() / plan.tilings().base().bucketMillis());
         for (Join join : plan.job().joins()) {
             if (join.dataset().schema().isTimeless()) {
                 add(maskBytes, join, TimeRange.ALWAYS, TimeRange.ALWAYS, batch -> batch.isPlaced() ? 1 : 0);
@@ -162,8 +163,10 @@ final class HeavyPartners {
     }
 
     private boolean isHeavy(Tile tile) {
-        if (plan.tilings().sizeOf(tile) != TileSize.BASE) { return false; }
-Tile base = plan.tilings().baseOf(tile);
+        if (plan.tilings().sizeOf(tile) != TileSize.BASE) {
+            return false;
+        }
+        Tile base = plan.tilings().baseOf(tile);
         if (!heavyByBucket.containsKey(base.period())) {
             heavyByBucket.putIfAbsent(base.period(), heavyTrixels(base.period()));
         }

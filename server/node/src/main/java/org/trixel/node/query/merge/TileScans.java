@@ -1,8 +1,5 @@
 package org.trixel.node.query.merge;
 
-import java.util.stream.Stream;
-import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.TileSize;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
@@ -12,12 +9,15 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.TooManyGroups;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.work.MemoryAccount;
@@ -196,8 +196,12 @@ final class TileScans {
 
     private List<StoredBatch> batchesOf(Tile tile) {
         TileSize size = plan.tilings().sizeOf(tile);
-Dataset held = Stream.concat(Stream.of(plan.job().driver()), plan.job().joins().stream().map(Join::dataset))
-.filter(dataset -> dataset.tileSize() == size).findFirst().orElse(plan.job().driver());
-return plan.batches(held, tile.period());
+        Dataset held = Stream.concat(
+                        Stream.of(plan.job().driver()),
+                        plan.job().joins().stream().map(Join::dataset))
+                .filter(dataset -> dataset.tileSize() == size)
+                .findFirst()
+                .orElse(plan.job().driver());
+        return plan.batches(held, tile.period());
     }
 }

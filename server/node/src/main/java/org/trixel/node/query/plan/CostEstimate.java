@@ -136,11 +136,11 @@ public record CostEstimate(
     }
 
     /** Of one copy of a stored dataset, in the job's time and region. */
-static double bytesOf(JobPlan plan, Dataset dataset) {
-return total(plan, dataset, plan.job().region(), StoredBatch::bytes, BucketStatistics::bytes);
-}
+    static double bytesOf(JobPlan plan, Dataset dataset) {
+        return total(plan, dataset, plan.job().region(), StoredBatch::bytes, BucketStatistics::bytes);
+    }
 
-private static double cellsAnywhere(JobPlan plan, Dataset dataset) {
+    private static double cellsAnywhere(JobPlan plan, Dataset dataset) {
         return total(plan, dataset, Box.WORLD, StoredBatch::cells, BucketStatistics::cells);
     }
 
@@ -161,8 +161,9 @@ private static double cellsAnywhere(JobPlan plan, Dataset dataset) {
             return (double) stage.get().stepsIn(plan.job().time()).count()
                     * cellsIn(stage.get().grid().grid(), region);
         }
-        ToDoubleFunction<StoredBatch> inRegion =
-                dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan.tilingOf(dataset), region);
+        ToDoubleFunction<StoredBatch> inRegion = dataset.schema().geometry() instanceof RectilinearGrid
+                ? _ -> 1
+                : footprintShare(plan.tilingOf(dataset), region);
         double total = 0;
         for (DatasetSpan datasetSpan : plan.spans(dataset, plan.job().time())) {
             total += switch (datasetSpan) {
@@ -208,9 +209,9 @@ private static double cellsAnywhere(JobPlan plan, Dataset dataset) {
         return rows * columns;
     }
 
-    static ToDoubleFunction<StoredBatch> footprintShare(Tiling tiling, Box region) { Set<Trixel> cover = Set.copyOf(TrixelCover.ofBox(region, tiling.level()));
-        double ofCover =
-                Math.min(1, sphereShare(region) * (8L << 2 * tiling.level()) / cover.size());
+    static ToDoubleFunction<StoredBatch> footprintShare(Tiling tiling, Box region) {
+        Set<Trixel> cover = Set.copyOf(TrixelCover.ofBox(region, tiling.level()));
+        double ofCover = Math.min(1, sphereShare(region) * (8L << 2 * tiling.level()) / cover.size());
         return batch -> ofCover
                 * batch.footprint().stream()
                         .filter(tile -> cover.contains(tile.trixel()))

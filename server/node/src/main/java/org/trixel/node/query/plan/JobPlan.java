@@ -1,8 +1,5 @@
 package org.trixel.node.query.plan;
 
-import java.util.Comparator;
-import org.trixel.model.dataset.TileSize;
-import org.trixel.model.tile.Tilings;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -10,6 +7,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,9 +42,11 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.YieldPoint;
@@ -85,7 +85,7 @@ public final class JobPlan {
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
     private volatile @Nullable TileSize scanSize;
-private volatile @Nullable Boolean isUnreduced;
+    private volatile @Nullable Boolean isUnreduced;
     private volatile @Nullable Map<String, Long> hiddenOverlaps;
     private @Nullable JobShare share;
 
@@ -138,7 +138,10 @@ private volatile @Nullable Boolean isUnreduced;
     private JobPlan(
             JobRecord record,
             Job job,
-            Tilings tilings, CatalogView catalog, PlanMemory memory, Optional<Stage> stage,
+            Tilings tilings,
+            CatalogView catalog,
+            PlanMemory memory,
+            Optional<Stage> stage,
             Map<String, JobPlan> stagePlans) {
         this.stage = stage;
         this.stagePlans = stagePlans;
@@ -301,33 +304,36 @@ private volatile @Nullable Boolean isUnreduced;
     }
 
     public Tilings tilings() {
-return tilings;
-}
+        return tilings;
+    }
 
-/** The driver's, by which the result is cut into chunks. A merger may scan by another: see {@link ScanTiles}. */
-public Tiling tiling() {
-return tilings.of(driverSize());
-}
+    /** The driver's, by which the result is cut into chunks. A merger may scan by another: see {@link ScanTiles}. */
+    public Tiling tiling() {
+        return tilings.of(driverSize());
+    }
 
-/** A stage has no pieces. So it takes the smallest tiles of its stored partners, or else those that it was made by. */
-TileSize driverSize() {
-return planOf(job.driver()).map(input -> storedDatasets()
-.filter(dataset -> !dataset.schema().isTimeless())
-.map(Dataset::tileSize)
-.min(Comparator.naturalOrder())
-.orElseGet(() -> job.driver().schema().isTimeless() || readsStoredCells() ? TileSize.BASE : input.driverSize()))
-.orElse(job.driver().tileSize());
-}
+    /** A stage has no pieces. So it takes the smallest tiles of its stored partners, or else those that it was made by. */
+    TileSize driverSize() {
+        return planOf(job.driver())
+                .map(input -> storedDatasets()
+                        .filter(dataset -> !dataset.schema().isTimeless())
+                        .map(Dataset::tileSize)
+                        .min(Comparator.naturalOrder())
+                        .orElseGet(() -> job.driver().schema().isTimeless() || readsStoredCells()
+                                ? TileSize.BASE
+                                : input.driverSize()))
+                .orElse(job.driver().tileSize());
+    }
 
-/** Those that its own scans read. */
-Stream<Dataset> storedDatasets() {
-return datasetsRead().filter(dataset -> job.stageOf(dataset).isEmpty());
-}
+    /** Those that its own scans read. */
+    Stream<Dataset> storedDatasets() {
+        return datasetsRead().filter(dataset -> job.stageOf(dataset).isEmpty());
+    }
 
-/** By which its {@link #baseTiles} are listed. */
-public Tiling tilingOf(Dataset dataset) {
-return job.stageOf(dataset).isPresent() ? tiling() : tilings.of(dataset);
-}
+    /** By which its {@link #baseTiles} are listed. */
+    public Tiling tilingOf(Dataset dataset) {
+        return job.stageOf(dataset).isPresent() ? tiling() : tilings.of(dataset);
+    }
 
     public List<Chunk> chunks() {
         return job.chunks(tiling());
@@ -425,14 +431,14 @@ return job.stageOf(dataset).isPresent() ? tiling() : tilings.of(dataset);
     }
 
     /** Leaves of one size, which together hold each driving cell of a chunk once. It must be called on a core. */
-public Iterable<Tile> tiles(Chunk chunk) {
-TileSize size = scanSize;
-if (size == null) {
-size = ScanTiles.sizeFor(this, catalog.federation());
-scanSize = size;
-}
-return leaves(new ScanTiles(this, chunk).of(size), chunk::mayTouch);
-}
+    public Iterable<Tile> tiles(Chunk chunk) {
+        TileSize size = scanSize;
+        if (size == null) {
+            size = ScanTiles.sizeFor(this, catalog.federation());
+            scanSize = size;
+        }
+        return leaves(new ScanTiles(this, chunk).of(size), chunk::mayTouch);
+    }
 
     /** Every leaf that may own a driving cell. */
     public Iterable<Tile> tiles() {
@@ -448,7 +454,7 @@ return leaves(new ScanTiles(this, chunk).of(size), chunk::mayTouch);
     public Iterable<Tile> baseTiles(
             Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
         Tiling tiling = tilingOf(dataset);
-Optional<Stage> input = planOf(dataset).flatMap(JobPlan::stage);
+        Optional<Stage> input = planOf(dataset).flatMap(JobPlan::stage);
         if (input.isPresent()) {
             return StageTiles.of(input.get(), tiling, trixels, times, wanted);
         }

@@ -1,10 +1,6 @@
 package org.trixel.node.query.plan;
 
-import org.trixel.model.tile.TileSizeRule;
-import org.trixel.mesh.TrixelCover;
-import org.trixel.job.group.Chunk;
 import com.google.common.collect.FluentIterable;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.EnumMap;
@@ -14,11 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.job.Job;
+import org.trixel.job.group.Chunk;
 import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.TileSize;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.TileSizeRule;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 
@@ -43,7 +42,10 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
         if (plan.storedDatasets().anyMatch(dataset -> isFineMask(plan, dataset))) {
             return TileSize.BASE;
         }
-        List<Dataset> timed = plan.storedDatasets().filter(dataset -> !dataset.schema().isTimeless()).distinct().toList();
+        List<Dataset> timed = plan.storedDatasets()
+                .filter(dataset -> !dataset.schema().isTimeless())
+                .distinct()
+                .toList();
         if (timed.stream().allMatch(dataset -> dataset.tileSize() == plan.driverSize())) {
             return plan.driverSize();
         }
@@ -83,19 +85,23 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
     }
 
     private List<Trixel> trixels(Tiling tiling) {
-        return TrixelCover.ofBox(chunk.box(), tiling.level()).stream().filter(chunk::mayTouch).toList();
+        return TrixelCover.ofBox(chunk.box(), tiling.level()).stream()
+                .filter(chunk::mayTouch)
+                .toList();
     }
 
     /** Only a grid has long tiles, and many of the shorter buckets have none of its steps. */
     private Iterable<Tile> bySteps(Tiling tiling) {
         Dataset driver = plan.job().driver();
-        List<Trixel> trixels = StageTiles.owners(trixels(tiling), driver.schema().geometry());
+        List<Trixel> trixels =
+                StageTiles.owners(trixels(tiling), driver.schema().geometry());
         List<TimeRange> buckets = StoredSteps.listOf(plan, driver, chunk.times()).stream()
                 .map(step -> tiling.bucketOf(step.time()))
                 .distinct()
                 .filter(chunk::mayTouch)
                 .toList();
-        return FluentIterable.from(buckets).transformAndConcat(bucket -> Lists.transform(trixels, trixel -> new Tile(trixel, bucket)));
+        return FluentIterable.from(buckets)
+                .transformAndConcat(bucket -> Lists.transform(trixels, trixel -> new Tile(trixel, bucket)));
     }
 
     /** @param smaller in order of time, so that only one period's tiles need be remembered */
@@ -106,7 +112,8 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
                 if (listed.contains(tile)) {
                     return false;
                 }
-                listed.removeIf(earlier -> earlier.period().start() < tile.period().start());
+                listed.removeIf(
+                        earlier -> earlier.period().start() < tile.period().start());
                 return listed.add(tile);
             });
         };

@@ -1,6 +1,5 @@
 package org.trixel.node.query.plan;
 
-import org.trixel.model.dataset.Geometry;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.trixel.job.Stage;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -41,11 +41,13 @@ final class StageTiles {
     }
 
     /** Those that may own cells of a grid. */
-static List<Trixel> owners(List<Trixel> trixels, Geometry geometry) {
-return trixels.stream().filter(trixel -> !(geometry instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid)).toList();
-}
+    static List<Trixel> owners(List<Trixel> trixels, Geometry geometry) {
+        return trixels.stream()
+                .filter(trixel -> !(geometry instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid))
+                .toList();
+    }
 
-private static boolean mayHoldACentre(Trixel trixel, RectilinearGrid grid) {
+    private static boolean mayHoldACentre(Trixel trixel, RectilinearGrid grid) {
         YieldPoint.offer();
         Box bounds = TrixelCover.bounds(trixel);
         return IntStream.range(0, grid.rows()).map(grid::latitude).anyMatch(bounds::containsLatitude)

@@ -1,6 +1,5 @@
 package org.trixel.node.query.scan;
 
-import org.trixel.piece.Patch;
 import java.util.List;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
@@ -9,6 +8,7 @@ import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
+import org.trixel.piece.Patch;
 
 /**
  * The stored tiles of one level that may own cells near a scanned trixel, whatever its own level. A scan that takes from
@@ -30,7 +30,9 @@ record NearbyTiles(TileMap map, Trixel scanned, long millimetres, List<Trixel> n
                 .filter(batch::has)
                 .flatMap(base -> base.isTimeless() && !batch.isPlaced()
                         ? Stream.of(base)
-                        : map.leaves(base, leaf -> TrixelCover.mayBeWithin(leaf.trixel(), scanned, millimetres)).stream());
+                        : map
+                                .leaves(base, leaf -> TrixelCover.mayBeWithin(leaf.trixel(), scanned, millimetres))
+                                .stream());
     }
 
     /** Whether a patch of one of the {@link #leaves} is to be taken. */

@@ -573,7 +573,8 @@ public final class ScanService {
                 return partners;
             }
 
-            private List<Patch> inHalo(Join join, Dataset dataset, TileInputLoader loader, List<Patch> driving) { return loader.within(join, dataset, chunk.times(), driving, wanted -> {
+            private List<Patch> inHalo(Join join, Dataset dataset, TileInputLoader loader, List<Patch> driving) {
+                return loader.within(join, dataset, chunk.times(), driving, wanted -> {
                     hasLackedStoredHalo |= loader.isStoredByHolders(join, dataset, wanted);
                     Iterator<HaloExchange.Target> upcoming = Iterators.transform(
                             tilesAhead(),

@@ -16,7 +16,7 @@ final class SiteReads {
 
     private final SitePieces pieces;
     private final TileMap map;
-private final HaloExchange halos;
+    private final HaloExchange halos;
     private final JobTrafficCounter traffic;
     private final boolean readsTimed;
     private final List<Opened> opened = new ArrayList<>();
@@ -25,21 +25,27 @@ private final HaloExchange halos;
     SiteReads(SitePieces pieces, HaloExchange halos, JobTrafficCounter traffic, boolean readsTimed) {
         this.readsTimed = readsTimed;
         this.pieces = pieces;
-map = pieces.map();
+        map = pieces.map();
         this.halos = halos;
         this.traffic = traffic;
     }
 
-    boolean readsTimed() { return readsTimed; }
+    boolean readsTimed() {
+        return readsTimed;
+    }
 
     HaloExchange halos() {
         return halos;
     }
 
     /** The same for the whole scan, which a split would otherwise show some cells twice, or not at all. */
-TileMap map() { return map; }
+    TileMap map() {
+        return map;
+    }
 
-void prefetch(List<SitePieces.Wanted> wanted) { pieces.prefetch(wanted, traffic); }
+    void prefetch(List<SitePieces.Wanted> wanted) {
+        pieces.prefetch(wanted, traffic);
+    }
 
     PieceBytes open(StoredBatch batch, Tile tile) {
         opened.add(new Opened(batch, tile));

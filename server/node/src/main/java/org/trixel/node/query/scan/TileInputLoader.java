@@ -1,13 +1,9 @@
 package org.trixel.node.query.scan;
 
-import org.trixel.node.data.SitePieces;
-import java.util.stream.IntStream;
-import com.google.common.collect.Range;
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
-import org.trixel.model.tile.OwnedTimes;
-import org.trixel.model.dataset.TileSize;
 import com.google.common.base.Predicates;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.eval.BoundsFilter;
@@ -37,6 +34,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
@@ -49,6 +47,7 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.node.data.GatheredSupplements;
 import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.SitePieces;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
@@ -80,8 +79,8 @@ final class TileInputLoader {
     /** That of the base trixel, so it may be far larger. */
     private final Tile timeless;
 
-private final TileSize size;
-private final Map<Join, NearbyTiles> nearbyTiles = new HashMap<>();
+    private final TileSize size;
+    private final Map<Join, NearbyTiles> nearbyTiles = new HashMap<>();
 
     private final LocalPieces pieces;
     private final Set<PieceKey> opened = new HashSet<>();
@@ -99,7 +98,7 @@ private final Map<Join, NearbyTiles> nearbyTiles = new HashMap<>();
 
     private record Source(StoredBatch batch, Tile leaf) {}
 
-/** Fetches the cells that other tiles own within a halo of a target: see {@link HaloExchange}. */
+    /** Fetches the cells that other tiles own within a halo of a target: see {@link HaloExchange}. */
     interface SupplementSource {
         Map<BatchId, List<GatheredSupplements.Part>> gather(HaloExchange.Target target);
     }
@@ -113,7 +112,7 @@ private final Map<Join, NearbyTiles> nearbyTiles = new HashMap<>();
         this.plan = plan;
         this.tile = tile;
         this.timeless = Tile.timeless(plan.tilings().baseOf(tile).trixel());
-this.size = plan.tilings().sizeOf(tile);
+        this.size = plan.tilings().sizeOf(tile);
         this.pieces = pieces;
     }
 
@@ -140,35 +139,44 @@ this.size = plan.tilings().sizeOf(tile);
                                 < tile.period().start()
                 : EVERY_UNIT;
         Dataset driver = plan.job().driver();
-Wanted wanted = new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot()));
-List<Patch> patches = isGathered(driver) ? gatheredDriver(times, wanted) : owned(driver, plan.batches(driver, times), wanted);
+        Wanted wanted =
+                new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot()));
+        List<Patch> patches =
+                isGathered(driver) ? gatheredDriver(times, wanted) : owned(driver, plan.batches(driver, times), wanted);
         patches.forEach(patch -> drivingCells += (long) patch.cellCount() * patch.stepCount());
         return patches;
     }
 
     /** A cell may drive only once, so a stored tile that reaches beyond this one is cut. */
-private List<Patch> gatheredDriver(TimeRange times, Wanted wanted) {
-Dataset driver = plan.job().driver();
-NearbyTiles around = NearbyTiles.within(site.orElseThrow().map(), tile.trixel(), 0, plan.tilingOf(driver).level());
-List<Source> sources = plan.batches(driver, times).stream()
-.flatMap(batch -> batch.ownedTimes().stream()
-.filter(owned -> owned.times().overlaps(times))
-.flatMap(owned -> around.leaves(batch, owned.period()))
-.filter(leaf -> leaf.overlaps(tile) && leaf.period().overlaps(times) && TrixelCover.mayTouch(leaf.trixel(), wanted.places()))
-.map(leaf -> new Source(batch, leaf)))
-.toList();
-openTogether(sources);
-return sources.stream()
-.flatMap(source -> stored(driver, source.batch(), source.leaf().intersection(tile), source.leaf(), wanted))
-.filter(Patch::isOwned)
-.toList();
-}
+    private List<Patch> gatheredDriver(TimeRange times, Wanted wanted) {
+        Dataset driver = plan.job().driver();
+        NearbyTiles around = NearbyTiles.within(
+                site.orElseThrow().map(),
+                tile.trixel(),
+                0,
+                plan.tilingOf(driver).level());
+        List<Source> sources = plan.batches(driver, times).stream()
+                .flatMap(batch -> batch.ownedTimes().stream()
+                        .filter(owned -> owned.times().overlaps(times))
+                        .flatMap(owned -> around.leaves(batch, owned.period()))
+                        .filter(leaf -> leaf.overlaps(tile)
+                                && leaf.period().overlaps(times)
+                                && TrixelCover.mayTouch(leaf.trixel(), wanted.places()))
+                        .map(leaf -> new Source(batch, leaf)))
+                .toList();
+        openTogether(sources);
+        return sources.stream()
+                .flatMap(source ->
+                        stored(driver, source.batch(), source.leaf().intersection(tile), source.leaf(), wanted))
+                .filter(Patch::isOwned)
+                .toList();
+    }
 
-private boolean isGathered(Dataset dataset) {
-return dataset.tileSize() != size;
-}
+    private boolean isGathered(Dataset dataset) {
+        return dataset.tileSize() != size;
+    }
 
-/** Of the stored cells that {@link #driving} has given. */
+    /** Of the stored cells that {@link #driving} has given. */
     long visitsLoaded() {
         return drivingCells * plan.job().formulas().loops().visits();
     }
@@ -189,10 +197,10 @@ return dataset.tileSize() != size;
      * @param dataset the join's, with its halos as they are now, which name the halo supplements that may be stored
      */
     List<Patch> within(Join join, Dataset dataset, TimeRange times, List<Patch> driving, SupplementSource supplements) {
-joinsLoaded.put(join, dataset);
-if (isGathered(dataset)) {
-return gatheredPartners(join, times, driving);
-}
+        joinsLoaded.put(join, dataset);
+        if (isGathered(dataset)) {
+            return gatheredPartners(join, times, driving);
+        }
         Halo reach = plan.reach(join);
         Tile home = homeIn(dataset);
         TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
@@ -233,68 +241,81 @@ return gatheredPartners(join, times, driving);
     }
 
     /** A long tile's driving steps may be far apart, so it reads only the tiles that one of them reaches. */
-private List<Patch> gatheredPartners(Join join, TimeRange times, List<Patch> driving) {
-Dataset dataset = join.dataset();
-Halo reach = plan.reach(join);
-TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
-RangeSet<Long> windows = TreeRangeSet.create();
-driving.stream()
-.flatMap(TileInputLoader::timesOfSteps)
-.distinct()
-.map(stamps -> join.eligibility().stamps().timesOf(stamps.widenedBy(reach.millis())))
-.forEach(window -> windows.add(Range.closedOpen(window.start(), window.end())));
-Predicate<TimeRange> isReached = range -> range.overlaps(reached) && windows.intersects(Range.closedOpen(range.start(), range.end()));
-boolean isByBounds = join.eligibility() instanceof TimeEligibility.Bounds;
-NearbyTiles around = nearbyTilesOf(join);
-List<StoredBatch> batches = plan.batches(dataset, reached);
-List<Source> sources = batches.stream()
-.flatMap(batch -> batch.ownedTimes().stream()
-.filter(owned -> isReached.test(owned.times()))
-.flatMap(owned -> around.leaves(batch, owned.period()))
-// A step's bounds may reach far from the leaf that owns it.
-.filter(leaf -> isByBounds || isReached.test(leaf.period()))
-.map(leaf -> new Source(batch, leaf)))
-.toList();
-Wanted wanted = new Wanted(served(join, tile, reached), placesOf(join), plan.piecesNeeded(join, reached));
-List<Patch> patches = new ArrayList<>(gathered(join, sources, wanted));
-if (isByBounds) {
-batches.forEach(batch -> longSteps(join, batch, reached).forEach(patches::add));
-}
-return patches;
-}
+    private List<Patch> gatheredPartners(Join join, TimeRange times, List<Patch> driving) {
+        Dataset dataset = join.dataset();
+        Halo reach = plan.reach(join);
+        TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
+        RangeSet<Long> windows = TreeRangeSet.create();
+        driving.stream()
+                .flatMap(TileInputLoader::timesOfSteps)
+                .distinct()
+                .map(stamps -> join.eligibility().stamps().timesOf(stamps.widenedBy(reach.millis())))
+                .forEach(window -> windows.add(Range.closedOpen(window.start(), window.end())));
+        Predicate<TimeRange> isReached =
+                range -> range.overlaps(reached) && windows.intersects(Range.closedOpen(range.start(), range.end()));
+        boolean isByBounds = join.eligibility() instanceof TimeEligibility.Bounds;
+        NearbyTiles around = nearbyTilesOf(join);
+        List<StoredBatch> batches = plan.batches(dataset, reached);
+        List<Source> sources = batches.stream()
+                .flatMap(batch -> batch.ownedTimes().stream()
+                        .filter(owned -> isReached.test(owned.times()))
+                        .flatMap(owned -> around.leaves(batch, owned.period()))
+                        // A step's bounds may reach far from the leaf that owns it.
+                        .filter(leaf -> isByBounds || isReached.test(leaf.period()))
+                        .map(leaf -> new Source(batch, leaf)))
+                .toList();
+        Wanted wanted = new Wanted(served(join, tile, reached), placesOf(join), plan.piecesNeeded(join, reached));
+        List<Patch> patches = new ArrayList<>(gathered(join, sources, wanted));
+        if (isByBounds) {
+            batches.forEach(batch -> longSteps(join, batch, reached).forEach(patches::add));
+        }
+        return patches;
+    }
 
-private static Stream<TimeRange> timesOfSteps(Patch patch) {
-return IntStream.range(0, patch.stepCount())
-.mapToObj(step -> patch.unit(step) instanceof IngestUnit.Step unit ? new TimeRange(unit.time(), unit.time() + 1) : patch.times());
-}
+    private static Stream<TimeRange> timesOfSteps(Patch patch) {
+        return IntStream.range(0, patch.stepCount())
+                .mapToObj(step -> patch.unit(step) instanceof IngestUnit.Step unit
+                        ? new TimeRange(unit.time(), unit.time() + 1)
+                        : patch.times());
+    }
 
-private List<Patch> gathered(Join join, List<Source> all, Wanted wanted) {
-NearbyTiles around = nearbyTilesOf(join);
-long millimetres = HaloSupplements.millimetres(join.dataset(), Halo.NONE);
-List<Source> sources = wanted.places().equals(Box.WORLD) ? all : all.stream()
-.filter(source -> TrixelCover.mayBeWithin(source.leaf().trixel(), wanted.places(), millimetres)).toList();
-openTogether(sources);
-return sources.stream()
-.flatMap(source -> stored(join.dataset(), source.batch(), source.leaf(), wanted))
-.filter(around::takes)
-.toList();
-}
+    private List<Patch> gathered(Join join, List<Source> all, Wanted wanted) {
+        NearbyTiles around = nearbyTilesOf(join);
+        long millimetres = HaloSupplements.millimetres(join.dataset(), Halo.NONE);
+        List<Source> sources = wanted.places().equals(Box.WORLD)
+                ? all
+                : all.stream()
+                        .filter(source -> TrixelCover.mayBeWithin(source.leaf().trixel(), wanted.places(), millimetres))
+                        .toList();
+        openTogether(sources);
+        return sources.stream()
+                .flatMap(source -> stored(join.dataset(), source.batch(), source.leaf(), wanted))
+                .filter(around::takes)
+                .toList();
+    }
 
-private NearbyTiles nearbyTilesOf(Join join) {
-return nearbyTiles.computeIfAbsent(join, _ -> NearbyTiles.within(
-site.orElseThrow().map(), tile.trixel(), HaloSupplements.millimetres(join.dataset(), plan.reach(join)), plan.tilingOf(join.dataset()).level()));
-}
+    private NearbyTiles nearbyTilesOf(Join join) {
+        return nearbyTiles.computeIfAbsent(
+                join,
+                _ -> NearbyTiles.within(
+                        site.orElseThrow().map(),
+                        tile.trixel(),
+                        HaloSupplements.millimetres(join.dataset(), plan.reach(join)),
+                        plan.tilingOf(join.dataset()).level()));
+    }
 
-/** One by one, each piece that this node lacks would wait for a call of its own. */
-private void openTogether(List<Source> sources) {
-site.orElseThrow().prefetch(sources.stream()
-.filter(source -> mayRead(source.batch(), source.leaf()) && !pieces.has(new PieceKey(source.batch().id(), source.leaf())))
-.map(source -> new SitePieces.Wanted(source.batch(), source.leaf()))
-.toList());
-}
+    /** One by one, each piece that this node lacks would wait for a call of its own. */
+    private void openTogether(List<Source> sources) {
+        site.orElseThrow()
+                .prefetch(sources.stream()
+                        .filter(source -> mayRead(source.batch(), source.leaf())
+                                && !pieces.has(new PieceKey(source.batch().id(), source.leaf())))
+                        .map(source -> new SitePieces.Wanted(source.batch(), source.leaf()))
+                        .toList());
+    }
 
-/**
- * The partners that {@link #within} leaves out: for a join by bounds, the steps that end where the tile begins. No
+    /**
+     * The partners that {@link #within} leaves out: for a join by bounds, the steps that end where the tile begins. No
      * halo holds them, but a driving step that is stamped there with its own end is taken to lie in them.
      */
     List<Patch> endingAtStart(Join join, Dataset dataset, List<Patch> driving, NeighbourSource neighbours) {
@@ -304,7 +325,9 @@ site.orElseThrow().prefetch(sources.stream()
                 .mapToLong(step -> join.eligibility().stamps().timeOf(step, ((IngestUnit.Step) step).time()) + 1)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        if (join.eligibility().stamps() == StampRule.AS_STAMPED || isGathered(dataset) || start > tile.period().start()) {
+        if (join.eligibility().stamps() == StampRule.AS_STAMPED
+                || isGathered(dataset)
+                || start > tile.period().start()) {
             return List.of();
         }
         TimeRange before = new TimeRange(start - 1, start);
@@ -354,7 +377,12 @@ site.orElseThrow().prefetch(sources.stream()
         for (StoredBatch batch : target.batches()) {
             for (GatheredSupplements.Part part : fetched.getOrDefault(batch.id(), List.of())) {
                 Piece supplement = HaloSupplements.lazily(
-                        part.source(), Piece.open(part.bytes()), dataset, target.tile(), reach, plan.tilings().of(dataset));
+                        part.source(),
+                        Piece.open(part.bytes()),
+                        dataset,
+                        target.tile(),
+                        reach,
+                        plan.tilings().of(dataset));
                 patches.addAll(visible(supplement, dataset, batch, wanted));
             }
         }
@@ -416,13 +444,16 @@ site.orElseThrow().prefetch(sources.stream()
             List<Patch> driving = driving(chunk);
             Map<String, List<Patch>> partners = new HashMap<>();
             other.joinsLoaded.forEach((join, dataset) -> partners.put(
-                    join.alias(), driving.isEmpty() ? List.of() : within(join, dataset, chunk.times(), driving, _ -> Map.of())));
+                    join.alias(),
+                    driving.isEmpty() ? List.of() : within(join, dataset, chunk.times(), driving, _ -> Map.of())));
             fetch(chunk, new TileInput(tile, driving, partners, Map.of()));
         }
     }
 
     private void prefetchHeaders(Dataset dataset, Tile home, TimeRange times) {
-if (isGathered(dataset)) { return; }
+        if (isGathered(dataset)) {
+            return;
+        }
         for (StoredBatch batch : plan.batches(dataset, times)) {
             if (batch.has(home)) {
                 pieces.prefetchHeader(
@@ -442,7 +473,9 @@ if (isGathered(dataset)) { return; }
         Tile home = homeIn(dataset);
         return new HaloExchange.Target(
                 home,
-                plan.batches(dataset, timesReached(dataset, times, reach)).stream() .filter(batch -> !isGathered(dataset) && !batch.halo().covers(reach)
+                plan.batches(dataset, timesReached(dataset, times, reach)).stream()
+                        .filter(batch -> !isGathered(dataset)
+                                && !batch.halo().covers(reach)
                                 && !isInLeaves(batch, home)
                                 && !isOversized(dataset, batch, home, reach)
                                 && storedSupplement(dataset, batch, home, reach).isEmpty())
@@ -454,7 +487,12 @@ if (isGathered(dataset)) { return; }
         Halo reach = plan.reach(join);
         return dataset.halo().covers(reach)
                 && wanted.batches().stream()
-                        .anyMatch(batch -> HaloExchange.sources(dataset, batch, wanted.tile(), reach, plan.tilings().of(dataset))
+                        .anyMatch(batch -> HaloExchange.sources(
+                                                dataset,
+                                                batch,
+                                                wanted.tile(),
+                                                reach,
+                                                plan.tilings().of(dataset))
                                         .findAny()
                                         .isPresent()
                                 && !isOversized(dataset, batch, wanted.tile(), reach));
@@ -515,18 +553,23 @@ if (isGathered(dataset)) { return; }
      * cells that that owns, and needs no halo.
      */
     private Stream<Patch> fromTimeless(Join join, StoredBatch batch, Wanted wanted) {
-if (join.dataset().tileSize() != TileSize.BASE) {
-return Stream.empty();
-}
-if (size == TileSize.BASE && batch.halo().covers(plan.reach(join))) {
-List<Tile> homes = isInLeaves(batch, timeless) ? site.orElseThrow().map().leavesOver(Tile.timeless(tile.trixel())) : List.of(timeless);
-if (homes.size() == 1) {
-return stored(join.dataset(), batch, homes.getFirst(), wanted);
-}
-}
-List<Source> sources = nearbyTilesOf(join).leaves(batch, TimeRange.ALWAYS).map(leaf -> new Source(batch, leaf)).toList();
-return gathered(join, sources, wanted).stream();
-}
+        if (join.dataset().tileSize() != TileSize.BASE) {
+            return Stream.empty();
+        }
+        if (size == TileSize.BASE && batch.halo().covers(plan.reach(join))) {
+            List<Tile> homes = isInLeaves(batch, timeless)
+                    ? site.orElseThrow().map().leavesOver(Tile.timeless(tile.trixel()))
+                    : List.of(timeless);
+            if (homes.size() == 1) {
+                return stored(join.dataset(), batch, homes.getFirst(), wanted);
+            }
+        }
+        List<Source> sources = nearbyTilesOf(join)
+                .leaves(batch, TimeRange.ALWAYS)
+                .map(leaf -> new Source(batch, leaf))
+                .toList();
+        return gathered(join, sources, wanted).stream();
+    }
 
     /** A batch that lies on every node stays whole there, even if its timeless tile is split. */
     private boolean isInLeaves(StoredBatch batch, Tile base) {
@@ -578,12 +621,21 @@ return gathered(join, sources, wanted).stream();
     }
 
     private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
-return stored(dataset, batch, home, mayRead(batch, home) ? site.orElseThrow().map().around(home) : home, wanted);
-}
+        return stored(
+                dataset,
+                batch,
+                home,
+                mayRead(batch, home) ? site.orElseThrow().map().around(home) : home,
+                wanted);
+    }
 
-/** What a tile's piece would have, from that of a stored tile around it. */
-private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
-if (!batch.has(home)) { return Stream.empty(); } try { return visible(pieceOf(dataset, batch, part, home, wanted), dataset, batch, wanted).stream();
+    /** What a tile's piece would have, from that of a stored tile around it. */
+    private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
+        if (!batch.has(home)) {
+            return Stream.empty();
+        }
+        try {
+            return visible(pieceOf(dataset, batch, part, home, wanted), dataset, batch, wanted).stream();
         } catch (TrixelException e) {
             boolean isLost = e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CORRUPT_DATA;
             if (isLost && !wanted.pieces().test(batch, home)) {
@@ -593,17 +645,24 @@ if (!batch.has(home)) { return Stream.empty(); } try { return visible(pieceOf(da
         }
     }
 
-private Piece pieceOf(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
-Piece piece = mayRead(batch, home) ? openAtSite(dataset, batch, home, wanted) : open(new PieceKey(batch.id(), home), dataset, wanted);
-return part.equals(home)
-? PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tilings().of(dataset))
-: PieceSplitter.lazilyTo(part, piece, dataset, batch.halo(), plan.tilings().of(dataset));
-}
+    private Piece pieceOf(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
+        Piece piece = mayRead(batch, home)
+                ? openAtSite(dataset, batch, home, wanted)
+                : open(new PieceKey(batch.id(), home), dataset, wanted);
+        return part.equals(home)
+                ? PieceSplitter.lazily(
+                        home, piece, dataset, batch.halo(), plan.tilings().of(dataset))
+                : PieceSplitter.lazilyTo(
+                        part, piece, dataset, batch.halo(), plan.tilings().of(dataset));
+    }
 
-/** Whether this node need not have the piece itself. */
-private boolean mayRead(StoredBatch batch, Tile home) {
-return site.isPresent() && (home.isTimeless() ? batch.isPlaced() : site.get().readsTimed() || plan.tilings().sizeOf(home) != size);
-}
+    /** Whether this node need not have the piece itself. */
+    private boolean mayRead(StoredBatch batch, Tile home) {
+        return site.isPresent()
+                && (home.isTimeless()
+                        ? batch.isPlaced()
+                        : site.get().readsTimed() || plan.tilings().sizeOf(home) != size);
+    }
 
     /** Swaths are not narrowed, since the maps of their nearest partners serve jobs of any region. */
     private Box placesOf(Join join) {

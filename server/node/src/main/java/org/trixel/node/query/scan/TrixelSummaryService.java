@@ -192,13 +192,14 @@ public final class TrixelSummaryService {
         return plan.batches(join.dataset(), drivingTimes).stream()
                 .map(StoredBatch::times)
                 .reduce(drivingTimes, TimeRange::span)
-                .intersection(drivingTimes.widenedBy(
-                        IngestUnit.Step.MAX_BUCKETS_SPANNED * plan.tilingOf(join.dataset()).bucketMillis()));
+                .intersection(drivingTimes.widenedBy(IngestUnit.Step.MAX_BUCKETS_SPANNED
+                        * plan.tilingOf(join.dataset()).bucketMillis()));
     }
 
     private static List<Tile> baseTiles(JobPlan plan, Join join, Key key) {
-        List<Trixel> trixels =
-                Trixel.all(plan.tilingOf(join.dataset()).level()).stream().filter(key::overlaps).toList();
+        List<Trixel> trixels = Trixel.all(plan.tilingOf(join.dataset()).level()).stream()
+                .filter(key::overlaps)
+                .toList();
         List<Tile> tiles = new ArrayList<>();
         boolean isByBounds = join.eligibility() instanceof TimeEligibility.Bounds;
         TimeRange times = isByBounds ? timesOfStepsAround(plan, join, key.times()) : key.times();
