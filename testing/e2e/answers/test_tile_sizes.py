@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.cluster import eventually
 from harness.files import write_grid, write_swath
 from harness.random_analyses import random_running_jobs, with_levels
 from harness.random_jobs import assert_telling, random_jobs
@@ -75,6 +76,26 @@ def test_the_lighter_side_is_read_within_the_site_and_kept(mirror, tmp_path, ran
     job = joined("daily_longest", "heavy", match="cell", within="1h")
     moved = [mirror.check(job, site=mirror.cluster.sites()[0])["bytes"]["within_site"]["raw"] for _ in range(6)]
     assert sum(moved) < mirror.cluster.json("dataset", "show", "heavy")["bytes"] / 10 and moved[-1] == 0
+
+
+def test_a_feed_of_a_coarse_series_ends_like_a_bulk_load(mirror, tmp_path, random):
+    """Long buckets begin on 31 December 2015 and every four days. The last step leaves the first bucket behind."""
+    grid, hours = (np.arange(-85, 90, 10), np.arange(5, 360, 10)), np.arange(-24, 3 * 24 + 1, 6)
+    values = random.random((len(hours), 18, 36))
+    whole = write_grid(tmp_path / "whole.nc", *grid, hours, {"x": values})
+    ask = mirror.cluster.json
+    ask("dataset", "create", "loaded", like=whole, tiles=None, halo_time="0s")
+    receipt, shown = ask("ingest", "loaded", whole), ask("dataset", "show", "loaded")
+    assert shown["tiles"] == "long"
+    assert (receipt["stored_bytes"], receipt["file_bytes"]) == (shown["bytes"], whole.stat().st_size)
+
+    mirror.create("fed", whole, tiles=None, halo_time="0s")
+    ask("compaction", quiet="0s")
+    # The second part is too small to be compacted with the first while their bucket is the newest.
+    for number, part in enumerate((slice(15), slice(15, 16), slice(16, None))):
+        mirror.ingest("fed", write_grid(tmp_path / f"{number}.nc", *grid, hours[part], {"x": values[part]}))
+    eventually(lambda: ask("dataset", "show", "fed")["bytes"] < 1.02 * shown["bytes"], "the feed is compacted")
+    mirror.check({"from": "fed", "time": ALWAYS, "group": {"degrees": 30}, "compute": {"x": "sum(fed.x)"}})
 
 
 def test_what_long_tiles_cannot_take_is_refused(mirror, tmp_path):

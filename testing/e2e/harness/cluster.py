@@ -179,6 +179,9 @@ class Cluster:
 
     def call(self, *arguments, site=None, node=None, env=None, **options):
         """Runs a client's command: through any node, through one site's, or through one node alone."""
+        if arguments[:2] == ("dataset", "create") and "--tiles" not in arguments:
+            # Tests aim at the edges and holders of base tiles. `tiles=None` leaves the choice to the node.
+            options.setdefault("tiles", "base")
         only = {"TRIXEL_URL": self.node(node)["url"]} if node else {}
         return trixel(*arguments, env=self.env(site) | only | (env or {}), **options)
 

@@ -25,6 +25,7 @@ COMMANDS = [
     (NEVER, "ingest orbits day9/orbit.nc"),
     (6, "ingest orbits day9/orbit.nc --replace"),
     (6, "dataset create totals --like totals.nc --totals v=running --restart 1d"),
+    (9, "dataset create pinned --like totals.nc --totals v=running --restart 1d --tiles long"),
     (6, "dataset show orbits --snapshot {version}"),
     (6, "dataset list --snapshot {version}"),
     (6, "run rain.json -o answer.nc --snapshot {version}"),

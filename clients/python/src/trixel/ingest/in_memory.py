@@ -192,9 +192,18 @@ def _create(cells: "_Cells", options: Mapping[str, Any], reading: dict[str, str]
     dataset = DatasetProto(name=name, halo=halo, ingest_halo=halo, metadata=metadata, reader_options=reading)
     dataset.MergeFrom(cells.schema)
     request_id, force = str(uuid.uuid4()), bool(options.get("force"))
-    catalog.federation.call(
-        "CreateDataset", lambda ms: CreateRequest(id=request_id, dataset=dataset, force=force, timeout_millis=ms), Empty
+    request = partial(
+        CreateRequest, id=request_id, dataset=dataset, force=force, step_sample=_step_sample(cells.positions)
     )
+    catalog.federation.call("CreateDataset", lambda ms: request(timeout_millis=ms), Empty)
+
+
+def _step_sample(positions: Positions) -> CreateRequest.StepSample:
+    """The node chooses the size of the tiles by it."""
+    intervals = np.sort(np.diff(np.sort(positions.steps)))
+    spans = np.ptp(np.c_[positions.bounds.reshape(-1, 2), positions.steps], axis=1) if positions.bounds.size else [0]
+    median = int(intervals[(len(intervals) - 1) // 2]) if len(intervals) else 0
+    return CreateRequest.StepSample(interval_millis=median, span_millis=int(max(spans)))
 
 
 class _Cells:

@@ -127,7 +127,8 @@ final class BulkIngest {
                 stored.values().stream()
                         .mapToLong(IngestReply.Stored::getDropped)
                         .sum(),
-                outcome.getReplaced());
+                outcome.getReplaced(),
+                stored.values().stream().mapToLong(IngestReply.Stored::getBytes).sum());
     }
 
     private IngestReply.Committed sendAndCommit(Runnable checkpoint) {

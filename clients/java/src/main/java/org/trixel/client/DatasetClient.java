@@ -18,9 +18,11 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.SnapshotName;
+import org.trixel.model.tile.StepSample;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.AlterRequest;
@@ -30,6 +32,7 @@ import org.trixel.protocol.v1.DatasetDescription;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.DropRequest;
+import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.MadeBy;
 import org.trixel.protocol.v1.RestoreRequest;
 
@@ -45,11 +48,22 @@ final class DatasetClient {
         this.timeout = timeout;
     }
 
-    void createDataset(Dataset dataset, boolean force) {
+    void createDataset(Dataset dataset, Optional<StepSample> sample, boolean force) {
+        // A node of an earlier release would pass over the size.
+        if (dataset.tileSize() != TileSize.BASE
+                && nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
+                                .getFormat()
+                        < TileSize.FIRST_FORMAT) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Long tiles need the operator to run 'trixel upgrade finalize' first.");
+        }
         CreateRequest.Builder request = CreateRequest.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .setDataset(DatasetWire.encode(dataset))
                 .setForce(force);
+        sample.ifPresent(steps -> request.getStepSampleBuilder()
+                .setIntervalMillis(steps.intervalMillis())
+                .setSpanMillis(steps.spanMillis()));
         var _ = nodes.call(
                 ClientsGrpc.getCreateDatasetMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),

@@ -157,7 +157,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         });
         IngestReply.Committed outcome = outcomes.getLast();
         nodes.noteVersion(outcome.getVersion());
-        return new IngestReport(outcome.getVersion(), staged.getCells(), staged.getDropped(), outcome.getReplaced());
+        return new IngestReport(
+                outcome.getVersion(), staged.getCells(), staged.getDropped(), outcome.getReplaced(), staged.getBytes());
     }
 
     private IngestRequest.Start.Builder start(Dataset dataset, long maxCells) {

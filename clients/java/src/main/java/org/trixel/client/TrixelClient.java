@@ -20,6 +20,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.SnapshotName;
+import org.trixel.model.tile.StepSample;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.Dialer;
@@ -173,7 +174,12 @@ public final class TrixelClient implements AutoCloseable {
 
     /** @param force whether to accept a halo that stores each cell more than eight times over */
     public void createDataset(Dataset dataset, boolean force) {
-        datasets.createDataset(dataset, force);
+        createDataset(dataset, Optional.empty(), force);
+    }
+
+    /** @param sample if it is given, the size of the dataset's tiles is chosen by it */
+    public void createDataset(Dataset dataset, Optional<StepSample> sample, boolean force) {
+        datasets.createDataset(dataset, sample, force);
     }
 
     /**

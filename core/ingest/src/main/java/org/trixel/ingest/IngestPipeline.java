@@ -78,6 +78,8 @@ public final class IngestPipeline implements AutoCloseable {
     /** By the index of a swath's unit. */
     private final Map<Integer, TimeRange> granuleTimes = new HashMap<>();
 
+    private final AtomicLong storedBytes = new AtomicLong();
+
     private final PieceCutter cutter;
     private final long maxManifestBytes;
     private final AtomicLong unitBytes = new AtomicLong();
@@ -204,6 +206,11 @@ public final class IngestPipeline implements AutoCloseable {
         return cutter.dropped();
     }
 
+    /** Of one copy of the pieces that have been cut so far. */
+    public long bytes() {
+        return storedBytes.get();
+    }
+
     /**
      * Commits; on a {@code STALE_INGEST} refusal, aborts and asks again. Such a refusal is not final: an earlier try,
      * held up at another node, may yet commit with renewed receipts. Were the ingest started again before this attempt
@@ -251,6 +258,7 @@ public final class IngestPipeline implements AutoCloseable {
         try (batch) {
             calls.verify(dataset, batch, (tile, piece) -> {
                 sent.addPiece(piece.length);
+                storedBytes.addAndGet(piece.length);
                 parcel.addPiecesBuilder()
                         .setTile(ModelWire.encode(tile))
                         .setPiece(UnsafeByteOperations.unsafeWrap(piece));

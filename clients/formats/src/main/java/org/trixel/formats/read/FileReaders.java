@@ -22,6 +22,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.StepSample;
 
 /**
  * The entry point for reading scientists' files: opens a file of any known format as a {@link CellSource}, from
@@ -38,7 +39,8 @@ public final class FileReaders {
      *
      * @param leftOut the reason for each variable that was passed over, by its path
      */
-    public record SampleFile(Schema schema, Reading reading, Map<String, String> leftOut, DatasetMetadata metadata) {}
+    public record SampleFile(
+            Schema schema, Reading reading, Map<String, String> leftOut, DatasetMetadata metadata, StepSample steps) {}
 
     /** Completes the reading from a sample file, or refuses the file with every doubt that is left. */
     public static SampleFile sample(Path file, Reading given) {
@@ -49,7 +51,8 @@ public final class FileReaders {
                     source.schema().withoutRootGroups(),
                     draft.settled().with(ReadingKey.READING, version).withFound(Reading.RULES, Reading.PRESENT_RULES),
                     source.cells().sources().leftOut(),
-                    source.errors().run(new MetadataReader(source)::read));
+                    source.errors().run(new MetadataReader(source)::read),
+                    StepSample.of(source.units()));
         }
     }
 

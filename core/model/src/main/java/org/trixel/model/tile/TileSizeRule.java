@@ -2,19 +2,50 @@ package org.trixel.model.tile;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.List;
 import org.trixel.mesh.Htm;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.TileSize;
 
-/** Judges which size of tile suits a grid. */
+/**
+ * Chooses a new dataset's {@link TileSize}: the longest that its steps call for and whose pieces stay of a handy size. It has
+ * few outcomes, so that datasets of a kind share their holders ({@code journal/decisions/long-tiles.md}).
+ */
 public final class TileSizeRule {
     private static final double SPHERE_SQUARE_MILLIMETRES = 510e18;
+
+    private static final int STEPS_OF_A_PATCH = 32;
 
     /** Along each axis. */
     private static final int SAMPLES = 32;
 
+    /** So many values take about 12 MB, and a piece may have 16 MiB. */
+    private static final double MAX_VALUES_OF_A_TILE = 8e6;
+
     private TileSizeRule() {}
+
+    public static TileSize choose(Dataset dataset, StepSample sample, Tilings tilings) {
+        long step = sample.stepMillis();
+        long bucket = tilings.base().bucketMillis();
+        // Shorter steps give even a base tile more than a patch can hold.
+        if (dataset.schema().isTimeless() || step < bucket / STEPS_OF_A_PATCH) {
+            return TileSize.BASE;
+        }
+        List<TileSize> wanted = step > bucket ? List.of(TileSize.LONGEST, TileSize.LONG) : List.of(TileSize.LONG);
+        return wanted.stream()
+                .filter(size -> fits(dataset, sample, tilings.of(size)))
+                .findFirst()
+                .orElse(TileSize.BASE);
+    }
+
+    /** It leaves room for later steps whose bounds are longer than the sample's. */
+    private static boolean fits(Dataset dataset, StepSample sample, Tiling tiling) {
+        double steps = Math.max(1, (double) tiling.bucketMillis() / sample.stepMillis());
+        return sample.spanMillis() <= tiling.bucketMillis()
+                && cellsOfFullestTile(dataset, tiling) * dataset.schema().layerCount() * steps <= MAX_VALUES_OF_A_TILE;
+    }
 
     /** At one step, and roughly. Without limit for a swath. */
     public static double cellsOfFullestTile(Dataset dataset, Tiling tiling) {

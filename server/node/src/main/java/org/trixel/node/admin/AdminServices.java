@@ -18,6 +18,8 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.TileSize;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.StepSample;
+import org.trixel.model.tile.TileSizeRule;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.ingest.IngestNodes;
@@ -118,7 +120,7 @@ public final class AdminServices {
     }
 
     private Empty createDataset(CreateRequest request) {
-        Dataset dataset = DatasetCheck.decode(request.getDataset()).withoutUsualBounds();
+        Dataset dataset = withTileSize(DatasetCheck.decode(request.getDataset()).withoutUsualBounds(), request);
         Supplier<Dataset> check = () -> {
             maintenance.widening().checkHalo(dataset, dataset.ingestHalo(), request.getForce());
             return dataset;
@@ -136,6 +138,20 @@ public final class AdminServices {
         }
         witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();
+    }
+
+    private Dataset withTileSize(Dataset dataset, CreateRequest request) {
+        if (!request.hasStepSample()) {
+            return dataset;
+        }
+        var sample = new StepSample(
+                request.getStepSample().getIntervalMillis(),
+                request.getStepSample().getSpanMillis());
+        return dataset.with(
+                catalog.view().format() < TileSize.FIRST_FORMAT
+                        ? TileSize.BASE
+                        : TileSizeRule.choose(
+                                dataset, sample, catalog.view().federation().tilings()));
     }
 
     private DatasetList describeDatasets(Principal caller, DescribeRequest request) {

@@ -218,6 +218,7 @@ final class StreamingIngestService {
                         .setPart(part.toString())
                         .setCells(pipeline.cells())
                         .setDropped(pipeline.dropped())
+                        .setBytes(pipeline.bytes())
                         .build();
             });
         }
@@ -354,7 +355,8 @@ final class StreamingIngestService {
                             .setAttempt(pipeline.id().toString())
                             .setSeenVersion(version)
                             .setCells(pipeline.cells())
-                            .setDropped(pipeline.dropped()))
+                            .setDropped(pipeline.dropped())
+                            .setBytes(pipeline.bytes()))
                     .build());
             if (expect(requests.next(), StepCase.COMMIT).getCommit().getSeenVersion() != version) {
                 throw new TrixelException(

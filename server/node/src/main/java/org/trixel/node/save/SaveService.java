@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.catalog.state.tables.SaveTable;
@@ -12,12 +13,16 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.SavedDataset;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.job.SavedJob;
+import org.trixel.job.Stage;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.tile.StepSample;
+import org.trixel.model.tile.TileSizeRule;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
@@ -55,6 +60,8 @@ public record SaveService(
     private static final int FIRST_FORMAT = 7;
 
     /** The catalog keeps each save's text. */
+    private static final int STEPS_SAMPLED = 100_000;
+
     private static final int MAX_TEXT_CHARACTERS = 1 << 18;
 
     private static final int MAX_INGESTS = 3;
@@ -242,13 +249,26 @@ public record SaveService(
         }
     }
 
+    /** By the job's snapshot, so that all its attempts ask for the same. */
+    private static TileSize tileSizeOf(JobPlan plan, Stage stage) {
+        if (plan.job().formats().isBeforeFormat9()) {
+            return TileSize.BASE;
+        }
+        StepSample sample = StepSample.of(IntStream.range(0, stage.stepCount())
+                .limit(STEPS_SAMPLED)
+                .mapToObj(stage::step)
+                .toList());
+        return TileSizeRule.choose(stage.dataset(), sample, plan.tilings());
+    }
+
     private static Command.Create creationOf(JobPlan plan, SavedJob job) {
         Dataset stage = job.stage().dataset();
         return Command.Create.newBuilder()
                 .setRequest(plan.id().text())
                 .setDataset(DatasetWire.encode(
                         new Dataset(stage.name(), stage.schema(), Halo.DEFAULT, stage.readerOptions())
-                                .with(stage.metadata())))
+                                .with(stage.metadata())
+                                .with(tileSizeOf(plan, job.stage()))))
                 .setSaved(SavedDataset.newBuilder()
                         .setFingerprint(job.fingerprint())
                         .setOrigin(job.origin())

@@ -84,7 +84,7 @@ public final class ArchiveLoad {
         Map<SnapshotName, Boolean> asked = new ConcurrentHashMap<>();
         survey = new ArchiveSurvey(
                 reader, dataset, repeats, namesakes, each -> asked.computeIfAbsent(each, this::isInHistory));
-        total = new IngestReport(layout.version(), 0, 0, 0);
+        total = new IngestReport(layout.version(), 0, 0, 0, 0);
     }
 
     private boolean isInHistory(SnapshotName snapshot) {
@@ -155,7 +155,7 @@ public final class ArchiveLoad {
 
     private ArchiveReport report(ArchiveSurvey.Verdicts verdicts) {
         long outOfRange = survey.sent().stream().mapToLong(reader::outOfRange).sum();
-        return ArchiveReport.of(total, outOfRange, survey.sent().size(), verdicts.strays())
+        return ArchiveReport.of(total, outOfRange, survey.sent(), verdicts.strays())
                 .with(verdicts);
     }
 
@@ -237,7 +237,8 @@ public final class ArchiveLoad {
                 ingested.version(),
                 total.cells() + ingested.cells(),
                 total.dropped() + ingested.dropped(),
-                total.replaced() + ingested.replaced());
+                total.replaced() + ingested.replaced(),
+                total.storedBytes() + ingested.storedBytes());
     }
 
     /** The headers were read by one dataset's reading, and must not go into another of its name. */

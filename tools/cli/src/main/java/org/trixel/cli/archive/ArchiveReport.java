@@ -1,8 +1,13 @@
 package org.trixel.cli.archive;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.trixel.client.IngestReport;
 import org.trixel.model.error.ErrorCode;
 
@@ -11,6 +16,8 @@ import org.trixel.model.error.ErrorCode;
  *
  * @param version the last that it made; or, if it made none, the newest
  * @param outOfRange how many values were made missing for lying outside their valid range
+ * @param storedBytes of one copy
+ * @param fileBytes of the files that it stored, whole
  * @param files how many it stored
  * @param skipped how many were stored already
  * @param superseded the files all of whose units were taken from later ones
@@ -22,6 +29,8 @@ public record ArchiveReport(
         long dropped,
         long replaced,
         long outOfRange,
+        long storedBytes,
+        long fileBytes,
         long files,
         long skipped,
         List<String> superseded,
@@ -29,18 +38,32 @@ public record ArchiveReport(
         List<Refusal> refused) {
     public record Refusal(String file, ErrorCode code, String message) {}
 
-    public static ArchiveReport of(IngestReport ingest, long outOfRange, int files, Collection<Path> strays) {
+    public static ArchiveReport of(
+            IngestReport ingest, long outOfRange, Collection<Path> files, Collection<Path> strays) {
         return new ArchiveReport(
                 ingest.version(),
                 ingest.cells(),
                 ingest.dropped(),
                 ingest.replaced(),
                 outOfRange,
-                files,
+                ingest.storedBytes(),
+                files.stream().mapToLong(ArchiveReport::bytesOf).sum(),
+                files.size(),
                 0,
                 List.of(),
                 namesOf(strays),
                 List.of());
+    }
+
+    /** A Zarr store is a folder. The ingest has been committed, so a file that has gone since counts as empty. */
+    private static long bytesOf(Path file) {
+        try (Stream<Path> parts = Files.walk(file, FileVisitOption.FOLLOW_LINKS)) {
+            return parts.filter(Files::isRegularFile)
+                    .mapToLong(part -> part.toFile().length())
+                    .sum();
+        } catch (IOException | UncheckedIOException _) {
+            return 0;
+        }
     }
 
     private static List<String> namesOf(Collection<Path> files) {
@@ -54,6 +77,8 @@ public record ArchiveReport(
                 dropped,
                 replaced,
                 outOfRange,
+                storedBytes,
+                fileBytes,
                 files,
                 verdicts.skipped().size(),
                 namesOf(verdicts.superseded()),

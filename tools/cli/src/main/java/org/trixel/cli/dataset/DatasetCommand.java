@@ -63,7 +63,8 @@ public final class DatasetCommand {
         @Option(
                 names = "--tiles",
                 paramLabel = "SIZE",
-                description = "Pins the size of its tiles: base, long or longest.")
+                description =
+                        "Pins the size of its tiles: base, long or longest. Otherwise the grid and the file's steps decide.")
         Optional<String> tiles = Optional.empty();
 
         @Mixin
@@ -89,7 +90,8 @@ public final class DatasetCommand {
                     .with(sample.metadata())
                     .with(pinned.orElse(TileSize.BASE));
             DatasetView view = request("Creating " + name, (client, _) -> {
-                client.createDataset(dataset, halo.force);
+                client.createDataset(
+                        dataset, pinned.isPresent() ? Optional.empty() : Optional.of(sample.steps()), halo.force);
                 return DatasetView.ofEmpty(
                         dataset.with(client.dataset(name).dataset().tileSize()));
             });

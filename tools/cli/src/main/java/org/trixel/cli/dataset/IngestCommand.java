@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.trixel.cli.archive.ArchiveLoad;
@@ -94,7 +95,8 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
     private int exitStatus;
 
     /** For files that are all named, and all stored. */
-    record IngestAnswer(long version, long cells, long dropped, long replaced, long outOfRange) {}
+    record IngestAnswer(
+            long version, long cells, long dropped, long replaced, long outOfRange, long storedBytes, long fileBytes) {}
 
     @Override
     public void run() {
@@ -108,7 +110,13 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
         reader.warnings().forEach(warning -> terminal().note("Warning: " + warning));
         if (report.refused().isEmpty()) {
             var plain = new IngestAnswer(
-                    report.version(), report.cells(), report.dropped(), report.replaced(), report.outOfRange());
+                    report.version(),
+                    report.cells(),
+                    report.dropped(),
+                    report.replaced(),
+                    report.outOfRange(),
+                    report.storedBytes(),
+                    report.fileBytes());
             terminal().answer(isPlain ? plain : report, () -> describe(report));
         } else {
             String message = "Refused %s, as listed. Run the same command again once they are mended."
@@ -141,7 +149,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
                 "Ingesting " + HumanFormat.count(sources.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, sources, namesakes(), progress));
         return ArchiveReport.of(
-                report, arguments.stream().mapToLong(reader::outOfRange).sum(), sources.size(), List.of());
+                report, arguments.stream().mapToLong(reader::outOfRange).sum(), arguments, List.of());
     }
 
     private ArchiveReport ingestMosaic() {
@@ -161,7 +169,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
                 "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, List.of(whole), namesakes(), progress));
         opened.getLast().warnings().forEach(warning -> terminal().note("Warning: " + warning));
-        return ArchiveReport.of(report, opened.getLast().outOfRange(), files.size(), tiles.strays());
+        return ArchiveReport.of(report, opened.getLast().outOfRange(), files, tiles.strays());
     }
 
     private ArchiveReport ingestMany(List<Listed> files, ArchiveReader reader) {
@@ -224,6 +232,14 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
             text.append("; stored %s outside the valid range as missing"
                     .formatted(HumanFormat.count(report.outOfRange(), "value")));
         }
-        return text.append('.').toString();
+        text.append('.');
+        if (report.storedBytes() > 0 && report.fileBytes() > 0) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    " One copy takes %s, or %.2f of the files' size.",
+                    HumanFormat.bytes(report.storedBytes()),
+                    (double) report.storedBytes() / report.fileBytes()));
+        }
+        return text.toString();
     }
 }

@@ -22,6 +22,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.TileSize;
 import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.TimeRange;
+import org.trixel.node.maintenance.compaction.SizeTieredPolicy.Filling;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.CompactionSettings;
 
@@ -56,7 +57,7 @@ final class CompactionBacklog {
     /** A group's small batches. They are partial if the group may have more than could be loaded at once. */
     record Candidates(List<StoredBatch> batches, boolean isPartial) {}
 
-    record Due(Group group, boolean isQuiet) {}
+    record Due(Group group, Filling filling) {}
 
     private static final class Arrivals {
         private final Stopwatch sinceLast = new Stopwatch();
@@ -90,7 +91,8 @@ final class CompactionBacklog {
             if (isQuiet || arrivals.count >= settings.getMany()) {
                 arrivals.staged.removeIf(page -> !areStaged.computeIfAbsent(page, this::isStaged));
                 if (arrivals.staged.isEmpty() || arrivals.count >= settings.getMany()) {
-                    due.add(new Due(group, isQuiet && arrivals.staged.isEmpty()));
+                    Filling settled = isNewest || !hasLongTiles(group.dataset()) ? Filling.QUIET : Filling.PASSED;
+                    due.add(new Due(group, isQuiet && arrivals.staged.isEmpty() ? settled : Filling.BUSY));
                 }
             }
         });
@@ -119,7 +121,7 @@ final class CompactionBacklog {
     }
 
     void done(Due due) {
-        if (due.isQuiet()) {
+        if (due.filling() != Filling.BUSY) {
             groups.remove(due.group());
         } else {
             requireNonNull(groups.get(due.group())).count = 0;
@@ -143,10 +145,26 @@ final class CompactionBacklog {
         groups.keySet().removeIf(group -> !current.contains(group.dataset()));
     }
 
+    private boolean hasLongTiles(DatasetId dataset) {
+        return catalog.datasetById(dataset)
+                .filter(found -> found.tileSize() != TileSize.BASE)
+                .isPresent();
+    }
+
+    /** A long bucket that was the newest until now is looked at once more. */
+    private void advance(Group group, TimeRange bucket) {
+        long newest = newestBuckets.getOrDefault(group.dataset(), bucket.start());
+        if (newest < bucket.start() && hasLongTiles(group.dataset())) {
+            TimeRange passed = new TimeRange(newest, newest + bucket.length());
+            groups.computeIfAbsent(new Group(group.dataset(), passed, group.halo(), false), _ -> new Arrivals());
+        }
+        newestBuckets.put(group.dataset(), Math.max(newest, bucket.start()));
+    }
+
     private void note(CatalogView.Ingest ingest) {
         for (StoredBatch batch : ingest.batches()) {
             groupOf(ingest.dataset(), batch).ifPresent(group -> {
-                newestBuckets.merge(group.dataset(), firstBucketOf(batch).start(), Math::max);
+                advance(group, firstBucketOf(batch));
                 if (SizeTieredPolicy.Size.of(batch).isSmall()) {
                     Arrivals arrivals = groups.computeIfAbsent(group, _ -> new Arrivals());
                     arrivals.sinceLast.restart();

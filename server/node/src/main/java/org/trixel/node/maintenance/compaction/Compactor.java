@@ -82,7 +82,7 @@ public final class Compactor implements AutoCloseable {
                     : List.of(candidates.batches());
             List<List<StoredBatch>> compactions = clusters.stream()
                     .flatMap(batches ->
-                            SizeTieredPolicy.compactions(batches, SizeTieredPolicy.Size::of, maxBytes, due.isQuiet())
+                            SizeTieredPolicy.compactions(batches, SizeTieredPolicy.Size::of, maxBytes, due.filling())
                                     .stream())
                     .toList();
             if (!compactions.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {

@@ -27,10 +27,20 @@ final class SizeTieredPolicy {
     /** Such a batch is what a bulk ingest makes. */
     private static final long LARGE_BATCH_BYTES = 32 << 20;
 
-    /** How many times the bytes of all the smaller batches a batch may have, and still be compacted with them. */
-    private static final double RATIO_WHILE_BUSY = 0.25;
+    /** How far a bucket is with filling. */
+    enum Filling {
+        BUSY(0.25),
+        QUIET(8),
+        /** A long bucket that its feed has left behind, and which should end as a bulk load would have left it. */
+        PASSED(Double.POSITIVE_INFINITY);
 
-    private static final double RATIO_ONCE_QUIET = 8;
+        /** How many times the bytes of all the smaller batches a batch may have, and still be compacted with them. */
+        private final double ratio;
+
+        Filling(double ratio) {
+            this.ratio = ratio;
+        }
+    }
 
     /** The size of a batch. Its largest piece may be an overestimate. */
     record Size(long bytes, long largestPiece, int units) {
@@ -63,11 +73,10 @@ final class SizeTieredPolicy {
     }
 
     /** Returns the compactions to run. Each has two or more of the batches, in the order in which they are given. */
-    static <T> List<List<T>> compactions(List<T> batches, Function<T, Size> sizeOf, long maxBytes, boolean isQuiet) {
+    static <T> List<List<T>> compactions(List<T> batches, Function<T, Size> sizeOf, long maxBytes, Filling filling) {
         List<T> small =
                 batches.stream().filter(batch -> sizeOf.apply(batch).isSmall()).toList();
-        long maxEligibleBytes =
-                maxEligibleBytes(small.stream().map(sizeOf).toList(), isQuiet ? RATIO_ONCE_QUIET : RATIO_WHILE_BUSY);
+        long maxEligibleBytes = maxEligibleBytes(small.stream().map(sizeOf).toList(), filling.ratio);
         List<List<T>> compactions = new ArrayList<>();
         Size sum = Size.NOTHING;
         for (T batch : small) {

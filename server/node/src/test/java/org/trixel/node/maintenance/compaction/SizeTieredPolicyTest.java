@@ -36,9 +36,11 @@ class SizeTieredPolicyTest {
         SizeTieredPolicy.Size bucket = new SizeTieredPolicy.Size(96_000, 960, 96);
         SizeTieredPolicy.Size hour = new SizeTieredPolicy.Size(1000, 10, 1);
 
-        assertThat(SizeTieredPolicy.compactions(List.of(bucket, hour), size -> size, Long.MAX_VALUE, true))
+        assertThat(SizeTieredPolicy.compactions(
+                        List.of(bucket, hour), size -> size, Long.MAX_VALUE, SizeTieredPolicy.Filling.QUIET))
                 .isEmpty();
-        assertThat(SizeTieredPolicy.compactions(List.of(hour, bucket, hour), size -> size, Long.MAX_VALUE, true))
+        assertThat(SizeTieredPolicy.compactions(
+                        List.of(hour, bucket, hour), size -> size, Long.MAX_VALUE, SizeTieredPolicy.Filling.QUIET))
                 .containsExactly(List.of(hour, hour));
     }
 
@@ -69,8 +71,11 @@ class SizeTieredPolicyTest {
     private static long compact(List<SizeTieredPolicy.Size> batches, Halo ingestHalo, boolean isQuiet) {
         long maxBytes = SizeTieredPolicy.maxCompactedBytes(Halo.NONE, ingestHalo);
         long written = 0;
-        for (List<SizeTieredPolicy.Size> merge :
-                SizeTieredPolicy.compactions(batches, size -> size, maxBytes, isQuiet)) {
+        for (List<SizeTieredPolicy.Size> merge : SizeTieredPolicy.compactions(
+                batches,
+                size -> size,
+                maxBytes,
+                isQuiet ? SizeTieredPolicy.Filling.QUIET : SizeTieredPolicy.Filling.BUSY)) {
             merge.forEach(batches::remove);
             batches.add(merge.stream().reduce(SizeTieredPolicy.Size::plus).orElseThrow());
             written += batches.getLast().bytes();
