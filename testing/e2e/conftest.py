@@ -47,6 +47,15 @@ def summary_limit(request, summary_bytes):
         yield
 
 
+@pytest.fixture(scope="module", autouse=True)
+def tile_size(request):
+    """Tests of faults, growth and limits aim at base tiles. So may any module, by setting TILE_SIZE."""
+    usual = None if request.path.parent.name in ("answers", "python") else "base"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("harness.cluster.tile_size", getattr(request.module, "TILE_SIZE", usual))
+        yield
+
+
 @pytest.fixture(scope="module")
 def cluster_options():
     """Small, so that several fit on a laptop. A module overrides this fixture to get another shape."""

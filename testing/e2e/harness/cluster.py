@@ -26,6 +26,8 @@ STATUS_SECONDS = 0.8
 PS_ONE_PID = "-q" if sys.platform == "linux" else "-p"
 # Set by the fixture `one_jvm`.
 lasting_jvms: one_jvm.LastingJvms | None = None
+# For new datasets; None leaves the choice to the node. Set by the fixture `tile_size`.
+tile_size: str | None = "base"
 # Of the clusters that are up. If a test fails, their logs are kept.
 folders_in_use: set[Path] = set()
 
@@ -180,8 +182,7 @@ class Cluster:
     def call(self, *arguments, site=None, node=None, env=None, **options):
         """Runs a client's command: through any node, through one site's, or through one node alone."""
         if arguments[:2] == ("dataset", "create") and "--tiles" not in arguments:
-            # Tests aim at the edges and holders of base tiles. `tiles=None` leaves the choice to the node.
-            options.setdefault("tiles", "base")
+            options.setdefault("tiles", tile_size)
         only = {"TRIXEL_URL": self.node(node)["url"]} if node else {}
         return trixel(*arguments, env=self.env(site) | only | (env or {}), **options)
 
