@@ -1,6 +1,7 @@
 """Data in memory that follows a rarer convention, or comes with an option for one, means what its file does."""
 
 import os
+from unittest.mock import ANY
 
 import numpy as np
 import pandas as pd
@@ -78,7 +79,7 @@ def test_memory_and_files_give_the_same_cells(store, tmp_path, name):
     data.to_netcdf(path := tmp_path / "a.nc")
     of_file = store.ingest(f"{name}_1", path, create=True, **options)
     of_memory = store.ingest(f"{name}_2", data, create=True, granule="a.nc" if "obs" in data.dims else None, **options)
-    assert of_memory == of_file | {"version": store.version}
+    assert of_memory == of_file | {"version": store.version, "stored_bytes": ANY, "file_bytes": ANY}
     xr.testing.assert_equal(fingerprint(store[f"{name}_2"]), fingerprint(store[f"{name}_1"]))
 
 

@@ -1,6 +1,7 @@
 """Data in memory is stored as its file would be, and each kind of ingest can follow the other."""
 
 import os
+from unittest.mock import ANY
 
 import numpy as np
 import pandas as pd
@@ -84,7 +85,7 @@ def test_memory_and_files_give_the_same_cells(store, tmp_path, kind):
     granule, options = "a.nc" if "swath" in kind else None, {"timeless": kind == "land", "create": True}
     of_file = store.ingest(f"{kind}_1", path, **options)
     of_memory = store.ingest(f"{kind}_2", data, granule=granule, **options)
-    assert of_memory == of_file | {"version": store.version}
+    assert of_memory == of_file | {"version": store.version, "stored_bytes": ANY, "file_bytes": ANY}
     expected = fingerprint(store[f"{kind}_1"])
     xr.testing.assert_equal(fingerprint(store[f"{kind}_2"]), expected)
     assert attributes(store[f"{kind}_2"]) == attributes(store[f"{kind}_1"])

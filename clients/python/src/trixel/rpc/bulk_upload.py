@@ -128,6 +128,7 @@ class BulkUpload:
                 break
             self._begin(list_lanes(self._federation))
         counts = {"cells": sum(p.cells for p in stored.values()), "dropped": sum(p.dropped for p in stored.values())}
+        counts |= {"stored_bytes": sum(p.bytes for p in stored.values()), "file_bytes": 0}
         return {"version": committed.version, **counts, "replaced": committed.replaced, "out_of_range": 0}
 
     def _begin(self, lanes: Lanes) -> None:

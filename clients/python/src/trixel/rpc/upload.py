@@ -44,6 +44,7 @@ class Upload:
                 raise
             committed = send(0)
         counts = {"cells": self._staged.cells, "dropped": self._staged.dropped}
+        counts |= {"stored_bytes": self._staged.bytes, "file_bytes": 0}
         return {"version": committed.version, **counts, "replaced": committed.replaced, "out_of_range": 0}
 
     def _attempt(self, node: Node, source: SlabSourceProto, slabs: Iterator[Slab]) -> IngestReply.Committed:

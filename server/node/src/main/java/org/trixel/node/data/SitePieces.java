@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Striped;
@@ -16,7 +18,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +28,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.disk.PieceStore;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -58,7 +63,8 @@ public final class SitePieces {
     private static final int FREE_DISK_SHARE = 16;
     private static final int FETCH_STRIPES = 64;
     private static final int BYTES_A_CACHED_PAGE = 200;
-    private static final int CALLS_AT_ONCE = 8;
+    private static final int MAX_STARTS_AT_ONCE = 32;
+    private static final int MAX_PAGES_OF_A_START = 4;
 
     /** Holders build compacted pieces themselves, so two copies of a key need not have the same bytes. */
     private record Copy(PieceKey key, int length, long headHash) {}
@@ -66,7 +72,11 @@ public final class SitePieces {
     private record Page(Copy copy, int number) {}
 
     /** A batch's piece of a leaf. */
-    public record Wanted(StoredBatch batch, Tile tile) {}
+    public record Wanted(StoredBatch batch, Tile tile) {
+        PieceKey key() {
+            return new PieceKey(batch.id(), tile);
+        }
+    }
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -110,19 +120,35 @@ public final class SitePieces {
                 numbers -> fetch(batch, copy, numbers, traffic));
     }
 
-    /** Fetches the first pages of those that are not known here, side by side. A failure is left for {@link #open} to meet. */
+    /** Fetches the starts of those that are not known here, many to a call. A failure is left for {@link #open} to meet. */
     public void prefetch(List<Wanted> wanted, JobTrafficCounter traffic) {
         List<Wanted> unknown = wanted.stream()
-                .filter(each -> copies.getIfPresent(new PieceKey(each.batch().id(), each.tile())) == null)
+                .filter(each -> copies.getIfPresent(each.key()) == null)
                 .toList();
-        if (unknown.size() > 1) {
-            TaskGroup.forEach(Lists.partition(unknown, Math.ceilDiv(unknown.size(), CALLS_AT_ONCE)), some -> {
-                try {
-                    some.forEach(each -> open(each.batch(), each.tile(), traffic));
-                } catch (TrixelException e) {
-                    if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
-                        throw e;
-                    }
+        if (unknown.size() < 2 || catalog.format() < TileSize.FIRST_FORMAT) {
+            return;
+        }
+        ListMultimap<Member, PieceKey> bySource =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
+        unknown.forEach(each -> sources(each.batch(), each.tile()).stream()
+                .findFirst()
+                .ifPresent(source -> bySource.put(source, each.key())));
+        TaskGroup.forEach(List.copyOf(bySource.keySet()), source -> fetchStarts(source, bySource.get(source), traffic));
+    }
+
+    private void fetchStarts(Member source, List<PieceKey> keys, JobTrafficCounter traffic) {
+        for (List<PieceKey> some : Lists.partition(keys, MAX_STARTS_AT_ONCE)) {
+            PagesRequest request = PagesRequest.newBuilder()
+                    .setJob(traffic.job())
+                    .addAllStarts(Lists.transform(some, ModelWire::encode))
+                    .build();
+            Optional<PiecePages> reply = ask(source, request, traffic);
+            if (reply.isEmpty()) {
+                return;
+            }
+            Streams.forEachPair(some.stream(), reply.get().getStartsList().stream(), (key, start) -> {
+                if (start.getPagesCount() > 0) {
+                    keep(key, IntStream.range(0, start.getPagesCount()).boxed().toList(), start);
                 }
             });
         }
@@ -175,12 +201,7 @@ public final class SitePieces {
         for (Member source : sources(batch, key.tile())) {
             Optional<PiecePages> reply = ask(source, request, traffic).filter(its -> suits.test(copyOf(key, its)));
             if (reply.isPresent()) {
-                Copy copy = copyOf(key, reply.get());
-                Streams.forEachPair(
-                        numbers.stream(),
-                        reply.get().getPagesList().stream(),
-                        (number, page) -> keep(new Page(copy, number), page));
-                copies.put(key, copy);
+                keep(key, numbers, reply.get());
                 return reply.get();
             }
         }
@@ -188,9 +209,13 @@ public final class SitePieces {
         throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node of this site has %s.", key);
     }
 
-    private void keep(Page page, ByteString bytes) {
-        pages.put(page, bytes);
-        pagesOnDisk.put(page, bytes);
+    private void keep(PieceKey key, List<Integer> numbers, PiecePages reply) {
+        Copy copy = copyOf(key, reply);
+        Streams.forEachPair(numbers.stream(), reply.getPagesList().stream(), (number, bytes) -> {
+            pages.put(new Page(copy, number), bytes);
+            pagesOnDisk.put(new Page(copy, number), bytes);
+        });
+        copies.put(key, copy);
     }
 
     private Optional<PiecePages> ask(Member source, PagesRequest request, JobTrafficCounter traffic) {
@@ -221,18 +246,41 @@ public final class SitePieces {
 
     /** Serves {@code ReadPages}. It waits for no core, since the caller may hold one. The caller checks the checksums. */
     void serve(Member caller, PagesRequest request, Consumer<JobFrame> replies) {
-        checkArgument(request.getPagesCount() <= PagedBytes.MAX_PAGES_AT_ONCE, "Too many pages");
-        PieceKey key = ModelWire.decode(request.getKey());
-        store.open(key).filter(_ -> store.has(key)).ifPresent(piece -> {
-            PiecePages.Builder reply = PiecePages.newBuilder()
-                    .setLength(piece.length())
-                    .setHeadHash(Hashing.farmHashFingerprint64()
-                            .hashBytes(piece.read(0, Math.min(piece.length(), Piece.HEAD_BYTES)))
-                            .asLong());
-            request.getPagesList().forEach(number -> reply.addPages(PagedBytes.pageOf(piece, number)));
-            new JobTrafficCounter(network, request.getJob())
-                    .replyingTo(caller, replies)
-                    .accept(JobFrame.newBuilder().setPages(reply));
-        });
+        checkArgument(
+                request.getPagesCount() <= PagedBytes.MAX_PAGES_AT_ONCE
+                        && request.getStartsCount() <= MAX_STARTS_AT_ONCE,
+                "Too many pages");
+        Optional<PiecePages> reply = request.hasKey()
+                ? read(ModelWire.decode(request.getKey()), _ -> request.getPagesList())
+                : Optional.of(PiecePages.newBuilder()
+                        .addAllStarts(request.getStartsList().stream()
+                                .map(key -> read(ModelWire.decode(key), SitePieces::startOf)
+                                        .orElse(PiecePages.getDefaultInstance()))
+                                .toList())
+                        .build());
+        reply.ifPresent(found -> new JobTrafficCounter(network, request.getJob())
+                .replyingTo(caller, replies)
+                .accept(JobFrame.newBuilder().setPages(found)));
+    }
+
+    private static List<Integer> startOf(PieceBytes piece) {
+        int pages = Math.ceilDiv(piece.length(), PagedBytes.PAGE_BYTES);
+        return IntStream.range(0, pages <= MAX_PAGES_OF_A_START ? pages : 1)
+                .boxed()
+                .toList();
+    }
+
+    private Optional<PiecePages> read(PieceKey key, Function<PieceBytes, List<Integer>> numbers) {
+        return store.open(key)
+                .filter(_ -> store.has(key))
+                .map(piece -> PiecePages.newBuilder()
+                        .setLength(piece.length())
+                        .setHeadHash(Hashing.farmHashFingerprint64()
+                                .hashBytes(piece.read(0, Math.min(piece.length(), Piece.HEAD_BYTES)))
+                                .asLong())
+                        .addAllPages(numbers.apply(piece).stream()
+                                .map(number -> PagedBytes.pageOf(piece, number))
+                                .toList())
+                        .build());
     }
 }

@@ -60,13 +60,20 @@ public record MixedSizes(Cluster cluster, Reshaper reshaper, Users users) {
     void tally() {
         Tilings tilings = cluster.initialMembers().tilings();
         cluster.sockets().tap((_, _, _, message) -> {
-            if (message instanceof PagesRequest request) {
-                Tile tile = ModelWire.decode(request.getKey()).tile();
+            for (Tile tile : tilesAskedIn(message)) {
                 boolean isChild = !tilings.baseOf(tile).equals(tile);
                 cluster.world()
                         .count("pages of a %s %s".formatted(tilings.sizeOf(tile).label(), isChild ? "child" : "tile"));
             }
         });
+    }
+
+    /** Those whose pages it asks for, if any. */
+    static List<Tile> tilesAskedIn(Object message) {
+        return message instanceof PagesRequest request
+                ? (request.hasKey() ? List.of(request.getKey()) : request.getStartsList())
+                        .stream().map(key -> ModelWire.decode(key).tile()).toList()
+                : List.of();
     }
 
     /** Splits and sweeps a tile while a scan waits for its pages. The ingests see to it that those are not kept already. */
@@ -75,11 +82,7 @@ public record MixedSizes(Cluster cluster, Reshaper reshaper, Users users) {
         users.change(Change.drawIngest(Archive.RAIN, dice));
         users.change(Change.drawIngest(Archive.CLOUD, dice));
         List<Tile> asked = new ArrayList<>();
-        Runnable untap = cluster.sockets().tap((_, _, _, message) -> {
-            if (message instanceof PagesRequest request) {
-                asked.add(ModelWire.decode(request.getKey()).tile());
-            }
-        });
+        Runnable untap = cluster.sockets().tap((_, _, _, message) -> asked.addAll(tilesAskedIn(message)));
         Runnable release = cluster.sockets().hold("ReadPages");
         try (TaskGroup taskGroup = new TaskGroup(1)) {
             taskGroup.start(

@@ -16,7 +16,6 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.JobFrame;
-import org.trixel.protocol.v1.PagesRequest;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.simulation.machine.CatalogLog;
@@ -154,15 +153,15 @@ final class Scenario {
         }
         cluster.sockets().tap((_, _, _, message) -> {
             TileMap map = cluster.log().view().tileMap();
-            if (message instanceof PagesRequest request) {
-                Tile tile = ModelWire.decode(request.getKey()).tile();
+            for (Tile tile : MixedSizes.tilesAskedIn(message)) {
                 world.count(
                         !tile.isTimeless()
                                 ? "pages of a bucket"
                                 : map.lineage(tile).isEmpty()
                                         ? "pages of a timeless tile"
                                         : "pages of a timeless child");
-            } else if (message instanceof ScanRequest request
+            }
+            if (message instanceof ScanRequest request
                     && request.getTilesList().stream()
                             .map(ModelWire::decode)
                             .anyMatch(tile -> !map.around(tile).equals(tile))) {
