@@ -40,6 +40,7 @@ class Client:
     def create(self, dataset, **details):
         (like,) = self._files(dataset, [0])
         options = ["--like", like, "--halo-km", dataset.halo_km, "--force", *["--timeless"] * dataset.timeless]
+        options += ["--tiles", dataset.tiles]
         return self.call("dataset create", dataset.name, *options, dataset=dataset.name, like=like, **details)
 
     def alter(self):

@@ -4,6 +4,7 @@ They are small, with few units so that they are often replaced. Every write has 
 answer shows which writes it saw.
 """
 
+import os
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 
@@ -28,6 +29,7 @@ class Dataset:
     name: str
     halo_km: int
     halo_minutes: int = 60
+    tiles: str = "base"
 
     units = range(len(HOURS))
     timeless = False
@@ -129,10 +131,11 @@ def _values(random, shape):
 
 def datasets(suffix, places_months=False):
     """A grid with bounds and over 8,192 values a step has its long steps placed, and not copied to every node."""
+    rain, cloud, monthly = os.environ.get("TRIXEL_CHAOS_TILES", "base,base,base").split(",")
     return (
-        Grid(f"rain{suffix}", halo_km=1200),
-        Grid(f"cloud{suffix}", halo_km=0, degrees=12, delay_hours=0.25),
+        Grid(f"rain{suffix}", halo_km=1200, tiles=rain),
+        Grid(f"cloud{suffix}", halo_km=0, tiles=cloud, degrees=12, delay_hours=0.25),
         Swath(f"orbit{suffix}", halo_km=400),
-        Monthly(f"monthly{suffix}", halo_km=900, degrees=15, unread_variables=28 * places_months),
+        Monthly(f"monthly{suffix}", halo_km=900, tiles=monthly, degrees=15, unread_variables=28 * places_months),
         Timeless(f"relief{suffix}", halo_km=900),
     )
