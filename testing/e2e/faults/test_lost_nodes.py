@@ -4,9 +4,12 @@ import contextlib
 import os
 from pathlib import Path
 
+import numpy as np
 import pytest
 
-from harness.weather import MAIN_JOB
+from harness.cluster import eventually
+from harness.weather import MAIN_JOB, Weather
+from harness.web import Metrics
 
 
 def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weather):
@@ -14,12 +17,14 @@ def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weathe
     entry, *others = cluster.names(cluster.sites()[0])
     federation.check(MAIN_JOB, node=entry)
 
-    # The coordinator learns of each loss only when the work that it sends there fails.
     cluster.freeze(others[0])
     report = federation.check(MAIN_JOB, node=entry)
     assert report["retried_tasks"] > 0
     assert not any(report["bytes"]["cross_site"].values())
 
+    # Until it gives up on that node, the coordinator pings its neighbours. The next losses must be met by its work.
+    log = cluster.folder / "logs" / f"{entry}.log"
+    eventually(lambda: f"Node {others[0]} does not answer" in log.read_text(), "the frozen node is suspect")
     cluster.kill(*others[1:])
     report = federation.check(MAIN_JOB, node=entry)
     assert report["retried_tasks"] > 0
@@ -28,6 +33,33 @@ def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weathe
     cluster.freeze(entry)
     federation.check(MAIN_JOB)
     assert cluster.status()["nodes_down"] == 5
+
+
+def test_no_job_asks_for_the_counts_of_a_frozen_holder_and_a_stopping_leader_hands_over(start_federation, seed):
+    federation = start_federation(1, 3)
+    cluster, weather = federation.cluster, Weather(np.random.default_rng(seed), federation.folder)
+    federation.load("cloud", weather.cloud(day=0))
+    federation.load("rain", weather.rain(day=0))
+    cluster.await_full_replication()
+    leader = next(node["name"] for node in cluster.status()["nodes"] if node["leader"])
+    twin, frozen = (name for name in cluster.names() if name != leader)
+    job = MAIN_JOB | {"reuse": False}
+    federation.check(job, node=leader)
+
+    def reports():
+        return Metrics(cluster, twin).total("trixel_calls_total", method="ReportTraffic")
+
+    before = reports()
+    cluster.freeze(frozen)
+    assert federation.check(job, node=leader)["retried_tasks"] > 0
+    assert reports() == before
+
+    cluster.thaw(frozen)
+    cluster.await_full_replication()
+    leader = next(node["name"] for node in cluster.status()["nodes"] if node["leader"])
+    cluster.stop(leader)
+    assert cluster.times_logged("since this node stops") == 1
+    federation.check(job)
 
 
 def test_no_replica_no_answer(federation, weather):

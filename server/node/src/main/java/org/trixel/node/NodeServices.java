@@ -8,6 +8,7 @@ import org.trixel.node.auth.Permissions;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.export.ExportService;
+import org.trixel.node.health.OwnFitness;
 import org.trixel.node.ingest.IngestServices;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.metrics.MetricSink;
@@ -18,6 +19,7 @@ import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.save.SaveService;
+import org.trixel.node.scheduler.CoreUse;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.piece.cut.ScratchSpace;
@@ -67,8 +69,12 @@ public final class NodeServices implements AutoCloseable {
     }
 
     /** For a node whose process is its own. */
-    AutoCloseable startWarmUp() {
-        return queries.startWarmUp();
+    AutoCloseable startWarmUp(OwnFitness fitness) {
+        return queries.startWarmUp(fitness::warmsUpFor);
+    }
+
+    CoreUse coreUse() {
+        return cpu.use();
     }
 
     @Override

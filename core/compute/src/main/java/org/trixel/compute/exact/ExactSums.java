@@ -147,6 +147,26 @@ public final class ExactSums {
         }
     }
 
+    /** Adds {@code units[i] * 2^exponent} to the sum at each index. */
+    public void addFixed(int[] indexes, long[] units, int count, int exponent) {
+        if (exponent < Double.MIN_EXPONENT || exponent > Double.MAX_EXPONENT - Long.SIZE) {
+            for (int i = 0; i < count; i++) {
+                long mantissa = units[i];
+                changeWide(indexes[i], sum -> sum.add(mantissa, exponent));
+            }
+            return;
+        }
+        double quantum = Double.longBitsToDouble((long) (exponent + Double.MAX_EXPONENT) << 52);
+        for (int i = 0; i < count; i++) {
+            if (units[i] + (1L << 53) >>> 54 == 0) {
+                add(indexes[i], units[i] * quantum);
+            } else {
+                add(indexes[i], (units[i] & -1L << 11) * quantum);
+                add(indexes[i], (units[i] & (1L << 11) - 1) * quantum);
+            }
+        }
+    }
+
     /** Knuth's two-sum: what {@code sum = a + b} lost by rounding. */
     public static double errorOfSum(double a, double b, double sum) {
         double fromB = sum - a;
@@ -221,6 +241,22 @@ public final class ExactSums {
     /** The nearest float64, ties to even; infinite if the sum is too large. Zero is +0. */
     public double round(int index) {
         return (isWide(index) ? value(index).round() : parts[2 * index] + parts[2 * index + 1]) + 0.0;
+    }
+
+    /** As {@link #round} for some indexes from a place on, but NaN for a sum that is too large. */
+    public void roundEach(int[] indexes, int from, int count, double[] sums) {
+        double[] parts = this.parts;
+        boolean hasWide = wide.length > 0;
+        for (int i = 0; i < count; i++) {
+            int index = indexes[from + i];
+            double sum = hasWide ? round(index) : parts[2 * index] + parts[2 * index + 1];
+            sums[i] = finiteOrNaN(sum);
+        }
+    }
+
+    /** Without a branch. Zero is +0. */
+    public static double finiteOrNaN(double value) {
+        return value * 0 + (value + 0.0);
     }
 
     /** With {@link #low}, all of a sum that is not wide. */

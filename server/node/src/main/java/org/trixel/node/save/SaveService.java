@@ -165,6 +165,7 @@ public record SaveService(
         return FetchRequest.newBuilder()
                 .setJob(request.getJob())
                 .setAcceptsPacked(true)
+                .setAcceptsFloatPlanes(true)
                 .setTimeoutMillis(request.getTimeoutMillis())
                 .setCatalogTimeoutMillis(request.getCatalogTimeoutMillis())
                 .setAgeMillis(request.getAgeMillis())

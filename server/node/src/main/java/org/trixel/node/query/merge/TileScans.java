@@ -138,9 +138,7 @@ final class TileScans {
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
         return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
                 .whenOvertaken(traffic::countOvertaken)
-                .hedgedBy(new StragglerDetector(lateAfter, node.cpu()::isOverloaded)
-                        .urgentIf(order.share().isSmall()
-                                && SparedVoters.isLarge(node.network().self().site(), node.catalog())));
+                .hedgedBy(new StragglerDetector(lateAfter, order.share().isSmall(), node.cpu()::isOverloaded));
     }
 
     private static ScanRequest withCarries(ScanRequest template, List<Carry> carries, List<Tile> tiles) {
