@@ -6,6 +6,7 @@ import pytest
 from harness.files import Stored, write_grid
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
+TILE_SIZE = "base"  # The tests aim at the edges of its buckets.
 
 LAT, LON = np.arange(-25, 30, 10), np.arange(-35, 40, 10)
 MEAN, POINT = {"cell_methods": "time: mean"}, {"cell_methods": "time: point"}

@@ -7,6 +7,7 @@ from harness.files import write_grid, write_swath
 from harness.mirror import each_of
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
+TILE_SIZE = "base"  # The tests aim at the edges of its buckets.
 
 DAYS = [  # time, start and end
     (0.5, 0, 1),

@@ -11,6 +11,7 @@ from harness.files import write_grid
 from harness.mirror import Mirror
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
+TILE_SIZE = "base"  # The tests aim at the edges of its buckets.
 
 AXIS = 20.0625 + np.arange(96) / 8
 DAY_CELLS = 8 * len(AXIS) ** 2
