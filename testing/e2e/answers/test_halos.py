@@ -11,6 +11,7 @@ from harness.mirror import each_of
 
 ALWAYS = ["2015-12-01", "2016-04-01"]
 BUCKET_EDGE = 72  # hours since 2016; a whole number of 4-day buckets since 1970
+TILE_SIZE = "base"
 ONE_DEGREE_KM = 111.19508
 
 
