@@ -40,6 +40,7 @@ public final class DatasetWire {
         }
         return message.setName(dataset.name())
                 .setGeneration(dataset.generation())
+                .setTileSize(encode(dataset.tileSize()))
                 .setCancelledWidenings(dataset.cancelledWidenings())
                 .setHalo(ModelWire.encode(dataset.halo()))
                 .setIngestHalo(ModelWire.encode(dataset.ingestHalo()))
@@ -119,7 +120,21 @@ public final class DatasetWire {
                 message.getGeneration(),
                 message.getCancelledWidenings(),
                 decode(message.getMetadata()),
-                TileSize.BASE);
+                decode(message.getTileSize()));
+    }
+
+    public static DatasetProto.TileSize encode(TileSize size) {
+        return DatasetProto.TileSize.valueOf(size.name());
+    }
+
+    public static TileSize decode(DatasetProto.TileSize size) {
+        return switch (size) {
+            case BASE -> TileSize.BASE;
+            case LONG -> TileSize.LONG;
+            case LONGEST -> TileSize.LONGEST;
+            case UNRECOGNIZED ->
+                throw new IllegalArgumentException("its tiles are of a size that this release does not know");
+        };
     }
 
     private static DatasetMetadataProto encode(DatasetMetadata metadata) {

@@ -16,7 +16,6 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.JobFrame;
-import org.trixel.protocol.v1.PagesRequest;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.simulation.machine.CatalogLog;
@@ -60,6 +59,7 @@ final class Scenario {
     private Optional<Healing> outages = Optional.empty();
 
     private boolean splitsTimeless;
+    private Runnable beforeTheLoss = () -> {};
     private Consumer<Roster> changeOfMembers = Roster::change;
 
     /** @param strike what each of the storm's faults does */
@@ -153,21 +153,42 @@ final class Scenario {
         }
         cluster.sockets().tap((_, _, _, message) -> {
             TileMap map = cluster.log().view().tileMap();
-            if (message instanceof PagesRequest request) {
-                Tile tile = ModelWire.decode(request.getKey()).tile();
+            for (Tile tile : MixedSizes.tilesAskedIn(message)) {
                 world.count(
                         !tile.isTimeless()
                                 ? "pages of a bucket"
                                 : map.lineage(tile).isEmpty()
                                         ? "pages of a timeless tile"
                                         : "pages of a timeless child");
-            } else if (message instanceof ScanRequest request
+            }
+            if (message instanceof ScanRequest request
                     && request.getTilesList().stream()
                             .map(ModelWire::decode)
                             .anyMatch(tile -> !map.around(tile).equals(tile))) {
                 world.count("scan of a part of a leaf");
             }
         });
+        play();
+    }
+
+    void playWithMixedSizes() {
+        users.chooseTileSizes(archive -> MixedSizes.drawSize(archive, dice));
+        reshaper.addLongTiles();
+        if (dice.chance(0.3)) {
+            world.makePartnersHeavy();
+        }
+        if (dice.chance(0.3)) {
+            users.askForAnalyses();
+        }
+        if (dice.chance(0.2)) {
+            users.ingestInParts();
+        }
+        MixedSizes script = new MixedSizes(cluster, reshaper, users);
+        script.tally();
+        beforeTheLoss = () -> {
+            script.splitBetweenReads();
+            awaitOrder(false);
+        };
         play();
     }
 
@@ -221,6 +242,7 @@ final class Scenario {
             new LateWrite(cluster, requests, users).play();
             awaitOrder(false);
         }
+        beforeTheLoss.run();
         if (outages.isPresent()) {
             outages.get().play(() -> awaitOrder(false));
         } else if (splitsTimeless) {
@@ -306,7 +328,7 @@ final class Scenario {
         if (growth.reshapes() && dice.chance(0.3)) {
             taskGroup.start(() -> {
                 InterruptibleWaits.sleep(dice.millis(100, 6000));
-                users.split(reshaper.drawHotTile());
+                users.split(reshaper.drawHotTile(), cluster.initialMembers().tilings());
             });
         }
         if (growth.drops()) {

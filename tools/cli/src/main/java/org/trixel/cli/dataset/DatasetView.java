@@ -52,6 +52,7 @@ record DatasetView(
         double haloKm,
         String haloTime,
         @Nullable PendingHalo pendingHalo,
+        String tiles,
         Map<String, String> readerOptions,
         long units,
         @Nullable String firstTime,
@@ -122,6 +123,7 @@ record DatasetView(
                 dataset.halo().millimetres() / 1e6,
                 Durations.format(dataset.halo().millis()),
                 dataset.hasPendingWidening() ? PendingHalo.of(dataset.ingestHalo()) : null,
+                dataset.tileSize().label(),
                 dataset.readerOptions(),
                 info.units(),
                 info.times()
@@ -184,6 +186,7 @@ record DatasetView(
         if (pendingHalo != null) {
             rows.add(List.of("pending halo", pendingHalo.describe()));
         }
+        rows.add(List.of("tiles", tiles));
         Reading.describe(readerOptions).forEach(line -> rows.add(List.of("reading", line)));
         madeBy.forEach(save -> rows.add(List.of("saved", save.describe())));
         rows.add(List.of("holds", holds() + (firstTime == null ? "" : ", " + firstTime + " to " + lastTime)));

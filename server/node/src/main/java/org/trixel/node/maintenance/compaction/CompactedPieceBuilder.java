@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -116,7 +117,8 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
             }
         }
         BlockStyle style = BlockStyle.of(catalog.view().format());
-        return Optional.of(compactor.toBytes(style));
+        boolean isLong = catalog.view().tileMap().tilings().sizeOf(tile) != TileSize.BASE;
+        return Optional.of(compactor.toBytes(style.withFewestBytes(isLong)));
     }
 
     private List<Source> sourcesOf(List<CompactionSource> named) {

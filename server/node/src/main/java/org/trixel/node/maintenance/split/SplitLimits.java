@@ -6,6 +6,7 @@ import java.util.Map;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
@@ -41,6 +42,7 @@ final class SplitLimits {
                 tiles.stream().mapToLong(tile -> tile.period().length()).min().orElseThrow() / shape.parts();
         for (Dataset dataset : catalog.datasets()) {
             if (!dataset.schema().isTimeless()
+                    && dataset.tileSize() == TileSize.BASE
                     && HaloCost.copiesInTime(dataset.ingestHalo(), shortest) > HaloCost.MAX_COPIES) {
                 throw new TrixelException(
                         ErrorCode.LIMIT_EXCEEDED,

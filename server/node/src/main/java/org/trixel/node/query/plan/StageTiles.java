@@ -10,6 +10,7 @@ import org.trixel.job.Stage;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -23,10 +24,7 @@ final class StageTiles {
     /** In order of time. */
     static Iterable<Tile> of(
             Stage stage, Tiling tiling, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
-        List<Trixel> owners = trixels.stream()
-                .filter(trixel ->
-                        !(stage.grid().grid() instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid))
-                .toList();
+        List<Trixel> owners = owners(trixels, stage.grid().grid());
         int end = stage.stepsBefore(times.end());
         IntFunction<TimeRange> periodOf = step -> stage.dataset().schema().isTimeless()
                 ? TimeRange.ALWAYS
@@ -40,6 +38,13 @@ final class StageTiles {
                 .map(period -> Lists.transform(owners, trixel -> new Tile(trixel, period)))
                 .iterator();
         return Iterables.concat(byPeriod);
+    }
+
+    /** Those that may own cells of a grid. */
+    static List<Trixel> owners(List<Trixel> trixels, Geometry geometry) {
+        return trixels.stream()
+                .filter(trixel -> !(geometry instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid))
+                .toList();
     }
 
     private static boolean mayHoldACentre(Trixel trixel, RectilinearGrid grid) {

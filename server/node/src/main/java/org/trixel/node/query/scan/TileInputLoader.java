@@ -1,6 +1,9 @@
 package org.trixel.node.query.scan;
 
 import com.google.common.base.Predicates;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.eval.BoundsFilter;
@@ -30,6 +34,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
@@ -42,6 +47,7 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.node.data.GatheredSupplements;
 import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.SitePieces;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
@@ -52,7 +58,8 @@ import org.trixel.piece.cut.PieceSplitter;
 /**
  * Loads the input for scanning one tile: the driving patches that the tile owns, and each join's partner patches within
  * reach. It reads them through {@link LocalPieces}. Partners come from the tile's own pieces, from its stored halo
- * supplements, or else from supplements that {@link HaloExchange} fetches for this job.
+ * supplements, or else from supplements that {@link HaloExchange} fetches for this job. A dataset whose tiles are of another
+ * size is <i>gathered</i> from the tiles that own its cells, which are read from this site.
  *
  * <p>The catalog says which pieces the tile has at the job's snapshot. If one of them is not on this node, loading
  * fails with {@link ErrorCode#DATA_UNAVAILABLE}, so a node never answers from part of a tile. The exception is a piece
@@ -72,6 +79,9 @@ final class TileInputLoader {
     /** That of the base trixel, so it may be far larger. */
     private final Tile timeless;
 
+    private final TileSize size;
+    private final Map<Join, NearbyTiles> nearbyTiles = new HashMap<>();
+
     private final LocalPieces pieces;
     private final Set<PieceKey> opened = new HashSet<>();
     private final ReadPlan reads = new ReadPlan(MAX_EARLY_BYTES);
@@ -84,6 +94,8 @@ final class TileInputLoader {
     private final MemoryAccount account = MemoryAccount.current();
 
     private record Wanted(Predicate<IngestUnit> units, Box places, BiPredicate<StoredBatch, Tile> pieces) {}
+
+    private record Source(StoredBatch batch, Tile leaf) {}
 
     /** Fetches the cells that other tiles own within a halo of a target: see {@link HaloExchange}. */
     interface SupplementSource {
@@ -98,7 +110,8 @@ final class TileInputLoader {
     TileInputLoader(JobPlan plan, Tile tile, LocalPieces pieces) {
         this.plan = plan;
         this.tile = tile;
-        this.timeless = Tile.timeless(plan.tiling().baseOf(tile).trixel());
+        this.timeless = Tile.timeless(plan.tilings().baseOf(tile).trixel());
+        this.size = plan.tilings().sizeOf(tile);
         this.pieces = pieces;
     }
 
@@ -124,10 +137,39 @@ final class TileInputLoader {
                                         .timeOf(step, step.time())
                                 < tile.period().start()
                 : EVERY_UNIT;
-        return owned(
-                plan.job().driver(),
-                plan.batches(plan.job().driver(), times),
-                new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot())));
+        Dataset driver = plan.job().driver();
+        Wanted wanted =
+                new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot()));
+        return isGathered(driver) ? gatheredDriver(times, wanted) : owned(driver, plan.batches(driver, times), wanted);
+    }
+
+    /** A cell may drive only once, so a stored tile that reaches beyond this one is cut. */
+    private List<Patch> gatheredDriver(TimeRange times, Wanted wanted) {
+        Dataset driver = plan.job().driver();
+        NearbyTiles around = NearbyTiles.within(
+                site.orElseThrow().map(),
+                tile.trixel(),
+                0,
+                plan.tilingOf(driver).level());
+        List<Source> sources = plan.batches(driver, times).stream()
+                .flatMap(batch -> batch.ownedTimes().stream()
+                        .filter(owned -> owned.times().overlaps(times))
+                        .flatMap(owned -> around.leaves(batch, owned.period()))
+                        .filter(leaf -> leaf.overlaps(tile)
+                                && leaf.period().overlaps(times)
+                                && TrixelCover.mayTouch(leaf.trixel(), wanted.places()))
+                        .map(leaf -> new Source(batch, leaf)))
+                .toList();
+        openTogether(sources);
+        return sources.stream()
+                .flatMap(source ->
+                        stored(driver, source.batch(), source.leaf().intersection(tile), source.leaf(), wanted))
+                .filter(Patch::isOwned)
+                .toList();
+    }
+
+    private boolean isGathered(Dataset dataset) {
+        return dataset.tileSize() != size;
     }
 
     /** The partners that the tile owns at these times. No other tile gives the same ones. */
@@ -145,8 +187,11 @@ final class TileInputLoader {
      *
      * @param dataset the join's, with its halos as they are now, which name the halo supplements that may be stored
      */
-    List<Patch> within(Join join, Dataset dataset, TimeRange times, SupplementSource supplements) {
+    List<Patch> within(Join join, Dataset dataset, TimeRange times, List<Patch> driving, SupplementSource supplements) {
         joinsLoaded.put(join, dataset);
+        if (isGathered(dataset)) {
+            return gatheredPartners(join, times, driving);
+        }
         Halo reach = plan.reach(join);
         Tile home = homeIn(dataset);
         TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
@@ -154,7 +199,7 @@ final class TileInputLoader {
         Wanted wanted = new Wanted(
                 join.eligibility().stamps() == StampRule.AS_STAMPED
                         ? served
-                        : served.and(unit -> !liesJustBefore(unit)),
+                        : served.and(unit -> !liesJustBefore(join, unit)),
                 placesOf(join),
                 plan.piecesNeeded(join, reached));
         List<Patch> patches = new ArrayList<>();
@@ -186,6 +231,80 @@ final class TileInputLoader {
         return patches;
     }
 
+    /** A long tile's driving steps may be far apart, so it reads only the tiles that one of them reaches. */
+    private List<Patch> gatheredPartners(Join join, TimeRange times, List<Patch> driving) {
+        Dataset dataset = join.dataset();
+        Halo reach = plan.reach(join);
+        TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
+        RangeSet<Long> windows = TreeRangeSet.create();
+        driving.stream()
+                .flatMap(TileInputLoader::timesOfSteps)
+                .distinct()
+                .map(stamps -> join.eligibility().stamps().timesOf(stamps.widenedBy(reach.millis())))
+                .forEach(window -> windows.add(Range.closedOpen(window.start(), window.end())));
+        Predicate<TimeRange> isReached =
+                range -> range.overlaps(reached) && windows.intersects(Range.closedOpen(range.start(), range.end()));
+        boolean isByBounds = join.eligibility() instanceof TimeEligibility.Bounds;
+        NearbyTiles around = nearbyTilesOf(join);
+        List<StoredBatch> batches = plan.batches(dataset, reached);
+        List<Source> sources = batches.stream()
+                .flatMap(batch -> batch.ownedTimes().stream()
+                        .filter(owned -> isReached.test(owned.times()))
+                        .flatMap(owned -> around.leaves(batch, owned.period()))
+                        // A step's bounds may reach far from the leaf that owns it.
+                        .filter(leaf -> isByBounds || isReached.test(leaf.period()))
+                        .map(leaf -> new Source(batch, leaf)))
+                .toList();
+        Wanted wanted = new Wanted(served(join, tile, reached), placesOf(join), plan.piecesNeeded(join, reached));
+        List<Patch> patches = new ArrayList<>(gathered(join, sources, wanted));
+        if (isByBounds) {
+            batches.forEach(batch -> longSteps(join, batch, reached).forEach(patches::add));
+        }
+        return patches;
+    }
+
+    private static Stream<TimeRange> timesOfSteps(Patch patch) {
+        return IntStream.range(0, patch.stepCount())
+                .mapToObj(step -> patch.unit(step) instanceof IngestUnit.Step unit
+                        ? new TimeRange(unit.time(), unit.time() + 1)
+                        : patch.times());
+    }
+
+    private List<Patch> gathered(Join join, List<Source> all, Wanted wanted) {
+        NearbyTiles around = nearbyTilesOf(join);
+        long millimetres = HaloSupplements.millimetres(join.dataset(), Halo.NONE);
+        List<Source> sources = wanted.places().equals(Box.WORLD)
+                ? all
+                : all.stream()
+                        .filter(source -> TrixelCover.mayBeWithin(source.leaf().trixel(), wanted.places(), millimetres))
+                        .toList();
+        openTogether(sources);
+        return sources.stream()
+                .flatMap(source -> stored(join.dataset(), source.batch(), source.leaf(), wanted))
+                .filter(around::takes)
+                .toList();
+    }
+
+    private NearbyTiles nearbyTilesOf(Join join) {
+        return nearbyTiles.computeIfAbsent(
+                join,
+                _ -> NearbyTiles.within(
+                        site.orElseThrow().map(),
+                        tile.trixel(),
+                        HaloSupplements.millimetres(join.dataset(), plan.reach(join)),
+                        plan.tilingOf(join.dataset()).level()));
+    }
+
+    /** One by one, each piece that this node lacks would wait for a call of its own. */
+    private void openTogether(List<Source> sources) {
+        site.orElseThrow()
+                .prefetch(sources.stream()
+                        .filter(source -> mayRead(source.batch(), source.leaf())
+                                && !pieces.has(new PieceKey(source.batch().id(), source.leaf())))
+                        .map(source -> new SitePieces.Wanted(source.batch(), source.leaf()))
+                        .toList());
+    }
+
     /**
      * The partners that {@link #within} leaves out: for a join by bounds, the steps that end where the tile begins. No
      * halo holds them, but a driving step that is stamped there with its own end is taken to lie in them.
@@ -198,6 +317,7 @@ final class TileInputLoader {
                 .min()
                 .orElse(Long.MAX_VALUE);
         if (join.eligibility().stamps() == StampRule.AS_STAMPED
+                || isGathered(dataset)
                 || start > tile.period().start()) {
             return List.of();
         }
@@ -225,17 +345,17 @@ final class TileInputLoader {
         Halo reach = new Halo(plan.reach(join).millimetres(), haloMillis);
         var target = new HaloExchange.Target(new Tile(tile.trixel(), instant), batches);
         Wanted wanted = new Wanted(
-                units.and(this::liesJustBefore),
+                units.and(unit -> liesJustBefore(join, unit)),
                 placesOf(join),
                 plan.piecesNeeded(join, instant.widenedBy(haloMillis)));
         return patchesOf(neighbours.gather(target, reach, wanted.pieces()).parts(), dataset, target, reach, wanted);
     }
 
     /** Long steps are left to the timeless tiles. */
-    private boolean liesJustBefore(IngestUnit unit) {
+    private boolean liesJustBefore(Join join, IngestUnit unit) {
         return unit instanceof IngestUnit.Step step
                 && step.bounds().end() <= tile.period().start()
-                && !step.isLong(plan.tiling().bucketMillis());
+                && !step.isLong(plan.tilings().of(join.dataset()).bucketMillis());
     }
 
     private List<Patch> patchesOf(
@@ -248,7 +368,12 @@ final class TileInputLoader {
         for (StoredBatch batch : target.batches()) {
             for (GatheredSupplements.Part part : fetched.getOrDefault(batch.id(), List.of())) {
                 Piece supplement = HaloSupplements.lazily(
-                        part.source(), Piece.open(part.bytes()), dataset, target.tile(), reach, plan.tiling());
+                        part.source(),
+                        Piece.open(part.bytes()),
+                        dataset,
+                        target.tile(),
+                        reach,
+                        plan.tilings().of(dataset));
                 patches.addAll(visible(supplement, dataset, batch, wanted));
             }
         }
@@ -310,12 +435,16 @@ final class TileInputLoader {
             List<Patch> driving = driving(chunk);
             Map<String, List<Patch>> partners = new HashMap<>();
             other.joinsLoaded.forEach((join, dataset) -> partners.put(
-                    join.alias(), driving.isEmpty() ? List.of() : within(join, dataset, chunk.times(), _ -> Map.of())));
+                    join.alias(),
+                    driving.isEmpty() ? List.of() : within(join, dataset, chunk.times(), driving, _ -> Map.of())));
             fetch(chunk, new TileInput(tile, driving, partners, Map.of()));
         }
     }
 
     private void prefetchHeaders(Dataset dataset, Tile home, TimeRange times) {
+        if (isGathered(dataset)) {
+            return;
+        }
         for (StoredBatch batch : plan.batches(dataset, times)) {
             if (batch.has(home)) {
                 pieces.prefetchHeader(
@@ -336,7 +465,8 @@ final class TileInputLoader {
         return new HaloExchange.Target(
                 home,
                 plan.batches(dataset, timesReached(dataset, times, reach)).stream()
-                        .filter(batch -> !batch.halo().covers(reach)
+                        .filter(batch -> !isGathered(dataset)
+                                && !batch.halo().covers(reach)
                                 && !isInLeaves(batch, home)
                                 && !isOversized(dataset, batch, home, reach)
                                 && storedSupplement(dataset, batch, home, reach).isEmpty())
@@ -348,7 +478,12 @@ final class TileInputLoader {
         Halo reach = plan.reach(join);
         return dataset.halo().covers(reach)
                 && wanted.batches().stream()
-                        .anyMatch(batch -> HaloExchange.sources(dataset, batch, wanted.tile(), reach, plan.tiling())
+                        .anyMatch(batch -> HaloExchange.sources(
+                                                dataset,
+                                                batch,
+                                                wanted.tile(),
+                                                reach,
+                                                plan.tilings().of(dataset))
                                         .findAny()
                                         .isPresent()
                                 && !isOversized(dataset, batch, wanted.tile(), reach));
@@ -395,7 +530,7 @@ final class TileInputLoader {
         return join.eligibility() instanceof TimeEligibility.Bounds
                 ? unit -> unit instanceof IngestUnit.Step step
                         && step.bounds().overlaps(times)
-                        && step.isLong(plan.tiling().bucketMillis()) == from.isTimeless()
+                        && step.isLong(plan.tilings().of(join.dataset()).bucketMillis()) == from.isTimeless()
                 : EVERY_UNIT;
     }
 
@@ -409,25 +544,22 @@ final class TileInputLoader {
      * cells that that owns, and needs no halo.
      */
     private Stream<Patch> fromTimeless(Join join, StoredBatch batch, Wanted wanted) {
-        Dataset dataset = join.dataset();
-        Halo reach = plan.reach(join);
-        List<Tile> homes = isInLeaves(batch, timeless)
-                ? site.orElseThrow().map().leavesOver(Tile.timeless(tile.trixel()))
-                : List.of(timeless);
-        if (homes.size() == 1 && batch.halo().covers(reach)) {
-            return stored(dataset, batch, homes.getFirst(), wanted);
+        if (join.dataset().tileSize() != TileSize.BASE) {
+            return Stream.empty();
         }
-        Predicate<Tile> isNear = leaf -> HaloSupplements.areNeighbours(dataset, leaf.trixel(), tile.trixel(), reach);
-        long millimetres = HaloSupplements.millimetres(dataset, reach);
-        return HaloSupplements.neighbours(dataset, timeless.trixel(), reach).stream()
-                .map(Tile::timeless)
-                .filter(isNear)
-                .flatMap(base -> isInLeaves(batch, base)
-                        ? site.orElseThrow().map().leaves(base, isNear).stream()
-                        : Stream.of(base))
-                .flatMap(source -> stored(dataset, batch, source, wanted))
-                .filter(patch ->
-                        patch.isOwned() && TrixelCover.mayBeWithin(tile.trixel(), patch.extent(), millimetres));
+        if (size == TileSize.BASE && batch.halo().covers(plan.reach(join))) {
+            List<Tile> homes = isInLeaves(batch, timeless)
+                    ? site.orElseThrow().map().leavesOver(Tile.timeless(tile.trixel()))
+                    : List.of(timeless);
+            if (homes.size() == 1) {
+                return stored(join.dataset(), batch, homes.getFirst(), wanted);
+            }
+        }
+        List<Source> sources = nearbyTilesOf(join)
+                .leaves(batch, TimeRange.ALWAYS)
+                .map(leaf -> new Source(batch, leaf))
+                .toList();
+        return gathered(join, sources, wanted).stream();
     }
 
     /** A batch that lies on every node stays whole there, even if its timeless tile is split. */
@@ -480,11 +612,21 @@ final class TileInputLoader {
     }
 
     private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
+        return stored(
+                dataset,
+                batch,
+                home,
+                mayRead(batch, home) ? site.orElseThrow().map().around(home) : home,
+                wanted);
+    }
+
+    /** What a tile's piece would have, from that of a stored tile around it. */
+    private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
         if (!batch.has(home)) {
             return Stream.empty();
         }
         try {
-            return visible(pieceOf(dataset, batch, home, wanted), dataset, batch, wanted).stream();
+            return visible(pieceOf(dataset, batch, part, home, wanted), dataset, batch, wanted).stream();
         } catch (TrixelException e) {
             boolean isLost = e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CORRUPT_DATA;
             if (isLost && !wanted.pieces().test(batch, home)) {
@@ -494,15 +636,23 @@ final class TileInputLoader {
         }
     }
 
-    private Piece pieceOf(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
-        boolean mayRead = site.isPresent() && site.get().mayRead(batch, home);
-        Tile source = mayRead ? site.get().map().around(home) : home;
-        Piece piece = mayRead
-                ? openAtSite(dataset, batch, source, wanted)
+    private Piece pieceOf(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
+        Piece piece = mayRead(batch, home)
+                ? openAtSite(dataset, batch, home, wanted)
                 : open(new PieceKey(batch.id(), home), dataset, wanted);
-        return source.equals(home)
-                ? PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling())
-                : PieceSplitter.lazilyTo(home, piece, dataset, batch.halo(), plan.tiling());
+        return part.equals(home)
+                ? PieceSplitter.lazily(
+                        home, piece, dataset, batch.halo(), plan.tilings().of(dataset))
+                : PieceSplitter.lazilyTo(
+                        part, piece, dataset, batch.halo(), plan.tilings().of(dataset));
+    }
+
+    /** Whether this node need not have the piece itself. */
+    private boolean mayRead(StoredBatch batch, Tile home) {
+        return site.isPresent()
+                && (home.isTimeless()
+                        ? batch.isPlaced()
+                        : site.get().readsTimed() || plan.tilings().sizeOf(home) != size);
     }
 
     /** Swaths are not narrowed, since the maps of their nearest partners serve jobs of any region. */
