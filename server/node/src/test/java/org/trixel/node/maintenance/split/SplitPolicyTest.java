@@ -15,6 +15,7 @@ import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.node.maintenance.split.CellSample.Cell;
@@ -22,6 +23,7 @@ import org.trixel.testing.RandomSearch;
 
 class SplitPolicyTest {
     private static final long BYTES = 1_000_000_000;
+    private static final Tilings TILINGS = new Tilings(Tiling.DEFAULT);
     private static final TimeRange BUCKET = Tiling.DEFAULT.bucketOf(0);
     private static final Halo AN_HOUR = new Halo(0, Calendar.HOUR_MILLIS);
     private static final Tile TROPICAL = new Tile(Htm.trixelOf(20_000_000, 30_000_000, 2), BUCKET);
@@ -78,15 +80,16 @@ class SplitPolicyTest {
 
     @Test
     void theSmallestTileHasNoSplitShape() {
-        assertThat(SplitShape.possibleFor(new Tile(new Trixel(8L << 24), new TimeRange(0, 60_000))))
+        assertThat(SplitShape.possibleFor(new Tile(new Trixel(8L << 24), new TimeRange(0, 60_000)), TILINGS))
                 .isEmpty();
     }
 
     private static Optional<SplitShape> choose(Tile tile, int timesSmaller, Supplier<Cell> cells) {
         CellSample sample = new CellSample(
                 tile, BYTES, 10, Stream.generate(cells).limit(4096).toList());
-        List<SplitForecast> forecasts =
-                SplitShape.possibleFor(tile).stream().map(sample::forecast).toList();
+        List<SplitForecast> forecasts = SplitShape.possibleFor(tile, TILINGS).stream()
+                .map(sample::forecast)
+                .toList();
         return SplitPolicy.best(forecasts, BYTES / timesSmaller).map(SplitForecast::shape);
     }
 
