@@ -31,6 +31,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.TimeRange;
 import org.trixel.node.maintenance.split.HotTiles.HotTile;
 import org.trixel.protocol.ModelWire;
@@ -167,7 +168,9 @@ final class SkewModel {
                 .mapToObj(index -> points.get(index * points.size() / count).cell())
                 .toList();
         CellSample sample = new CellSample(tile, bytesOf(points), 1, cells);
-        return SplitShape.possibleFor(tile).stream().map(sample::forecast).toList();
+        return SplitShape.possibleFor(tile, new Tilings(Tiling.DEFAULT)).stream()
+                .map(sample::forecast)
+                .toList();
     }
 
     private void apply(TileSplit split) {
