@@ -112,7 +112,7 @@ class LocalPiecesTest {
     @Test
     void aPieceOfAnotherFormatIsKept(@TempDir Path folder) {
         byte[] newer = SamplePiece.bytes().clone();
-        newer[Integer.BYTES]++;
+        newer[Integer.BYTES] = Byte.MAX_VALUE;
         try (PieceStore store = DiskPieceStore.open(folder)) {
             store.put(Map.of(KEY, newer));
             assertThat(new LocalPieces(store).verify(KEY)).isEmpty();
