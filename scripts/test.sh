@@ -124,8 +124,8 @@ test_faults() {
     step "the last release's build" bash scripts/last-release.sh
     # Or what the builds wrote would hold up the tests' own syncs.
     sync
-    # There are five cores for each, and nothing else runs.
-    shares_a_worker=21 step "Tests with bounds on time" run_scheduled -m '' --part timed
+    # There are six cores for each, and nothing else runs.
+    shares_a_worker=25 step "Tests with bounds on time" run_scheduled -m '' --part timed
     # These wait much of the time, so a tenth of the cores is slack enough.
     shares_of_two_cores=9 step "Fault tests" run_scheduled -m '' --part faults
 }
