@@ -89,38 +89,49 @@ final class PackedValues {
                 .addValues(UnsafeByteOperations.unsafeWrap(bytesOf(new double[] {value}, 0, 1)));
     }
 
-    /** By entry and group. */
-    static double[][] unpack(BlockProto block) {
-        int count = block.getPackedGroups();
-        double[][] values = new double[block.getValuesCount()][count];
-        int[] divisors = new int[values.length];
-        byte[] content = new byte[FloatPlanes.maxBytes(count)];
-        for (int entry = 0; entry < values.length; entry++) {
-            ByteString packed = block.getValues(entry);
-            divisors[entry] = FloatPlanes.NO_DIVISOR;
-            switch (block.getPackings(entry)) {
-                case CONSTANT -> Arrays.fill(values[entry], valuesOf(packed.asReadOnlyByteBuffer())[0]);
-                case ZSTD -> {
-                    checkLength(ZstdFrames.decompress(packed, content), count * Double.BYTES);
-                    ByteBuffer.wrap(content)
-                            .order(ByteOrder.LITTLE_ENDIAN)
-                            .asDoubleBuffer()
-                            .get(values[entry]);
-                }
-                case INTEGER_PLANES -> {
-                    checkLength(ZstdFrames.decompress(packed, content), count * Integer.BYTES);
-                    fromPlanes(content, values[entry]);
-                }
-                case FLOAT_PLANES ->
-                    divisors[entry] = FloatPlanes.read(content, ZstdFrames.decompress(packed, content), values[entry]);
-                case UNRECOGNIZED -> throw new IllegalArgumentException("A block has an unknown packing");
-            }
+    /** Gives each of some entries by group. It unpacks their divisors too, once each. */
+    static double[][] unpack(BlockProto block, int... entries) {
+        double[][] unpacked = new double[block.getValuesCount()][];
+        byte[] content = new byte[FloatPlanes.maxBytes(block.getPackedGroups())];
+        return Arrays.stream(entries)
+                .mapToObj(entry -> unpack(block, entry, content, unpacked))
+                .toArray(double[][]::new);
+    }
+
+    private static double[] unpack(BlockProto block, int entry, byte[] content, double[][] unpacked) {
+        if (unpacked[entry] != null) {
+            return unpacked[entry];
         }
-        for (int entry = 0; entry < values.length; entry++) {
-            if (divisors[entry] != FloatPlanes.NO_DIVISOR) {
-                FloatPlanes.divide(values[entry], values[divisors[entry]]);
+        double[] values = new double[block.getPackedGroups()];
+        ByteString packed = block.getValues(entry);
+        switch (block.getPackings(entry)) {
+            case CONSTANT -> Arrays.fill(values, valuesOf(packed.asReadOnlyByteBuffer())[0]);
+            case ZSTD -> {
+                checkLength(ZstdFrames.decompress(packed, content), values.length * Double.BYTES);
+                ByteBuffer.wrap(content)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .asDoubleBuffer()
+                        .get(values);
             }
+            case INTEGER_PLANES -> {
+                checkLength(ZstdFrames.decompress(packed, content), values.length * Integer.BYTES);
+                fromPlanes(content, values);
+            }
+            case FLOAT_PLANES -> {
+                int divisor = FloatPlanes.read(content, ZstdFrames.decompress(packed, content), values);
+                if (divisor != FloatPlanes.NO_DIVISOR) {
+                    checkState(
+                            divisor >= 0
+                                    && divisor < unpacked.length
+                                    && block.getPackings(divisor) != Packing.FLOAT_PLANES,
+                            "A packed block lacks the divisors of entry %s",
+                            entry);
+                    FloatPlanes.divide(values, unpack(block, divisor, content, unpacked));
+                }
+            }
+            case UNRECOGNIZED -> throw new IllegalArgumentException("A block has an unknown packing");
         }
+        unpacked[entry] = values;
         return values;
     }
 

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.ResultAxis;
@@ -109,10 +110,17 @@ public final class ResultWire {
     }
 
     public static ResultBlock decode(BlockProto message) {
+        return decodeEntries(
+                message, IntStream.range(0, message.getValuesCount()).toArray());
+    }
+
+    /** A block of these entries alone. No entry may be taken out of a packed message, since another may need it. */
+    public static ResultBlock decodeEntries(BlockProto message, int... entries) {
         double[][] values = message.getPackedGroups() > 0
-                ? PackedValues.unpack(message)
-                : message.getValuesList().stream()
-                        .map(entry -> PackedValues.valuesOf(entry.asReadOnlyByteBuffer()))
+                ? PackedValues.unpack(message, entries)
+                : Arrays.stream(entries)
+                        .mapToObj(entry ->
+                                PackedValues.valuesOf(message.getValues(entry).asReadOnlyByteBuffer()))
                         .toArray(double[][]::new);
         return message.getTrixelsCount() == 0
                 ? new ResultBlock.Dense(message.getFirstGroup(), values)

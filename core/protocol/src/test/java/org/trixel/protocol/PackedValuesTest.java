@@ -1,6 +1,7 @@
 package org.trixel.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +65,20 @@ class PackedValuesTest {
                 .size();
 
         assertThat(only(values, ResultCompression.PLANES).getValues(0).size()).isLessThan(alone * 2 / 3);
+    }
+
+    @Test
+    void aMeanWhoseCountWasTakenOutIsRefused() {
+        double[][] values = meansAndCounts(new Random(41), 1000);
+        BlockProto block = only(new double[][] {values[1], values[0]}, ResultCompression.PLANES);
+        BlockProto alone = block.toBuilder()
+                .clearValues()
+                .clearPackings()
+                .addValues(block.getValues(1))
+                .addPackings(block.getPackings(1))
+                .build();
+
+        assertThatThrownBy(() -> ResultWire.decode(alone)).hasMessageContaining("lacks the divisors");
     }
 
     @Test

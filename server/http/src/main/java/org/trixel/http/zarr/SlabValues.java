@@ -32,7 +32,7 @@ final class SlabValues {
         if (isElsewhere(block)) {
             return;
         }
-        switch (ResultWire.decode(ofThisEntry(block))) {
+        switch (ResultWire.decodeEntries(block, entry)) {
             case ResultBlock.Dense dense -> add(dense);
             case ResultBlock.Sparse sparse -> add(sparse);
         }
@@ -65,11 +65,6 @@ final class SlabValues {
                 && block.getPackedGroups() > 0
                 && (block.getFirstGroup() >= slab.end()
                         || block.getFirstGroup() + block.getPackedGroups() <= slab.first());
-    }
-
-    private BlockProto ofThisEntry(BlockProto block) {
-        BlockProto.Builder one = block.toBuilder().clearValues().clearPackings().addValues(block.getValues(entry));
-        return (block.getPackingsCount() == 0 ? one : one.addPackings(block.getPackings(entry))).build();
     }
 
     double[] whole() {
