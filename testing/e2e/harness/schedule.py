@@ -23,7 +23,7 @@ from .parts import PARTS, part_of
 ORDER = REPOSITORY / "testing" / "e2e" / "order.txt"
 SHORTEST_REPORTED_SECONDS = 10
 # Every module has these, and they hold nothing that its tests share.
-SETTING_FIXTURES = {"summary_bytes", "summary_limit"}
+SETTING_FIXTURES = {"summary_bytes", "summary_limit", "tile_size"}
 # Long files whose tests do not depend on each other, and into how many units they are dealt.
 DIVIDED = {"testing/e2e/python/test_analyses.py": 3}
 
