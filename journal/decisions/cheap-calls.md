@@ -44,7 +44,10 @@ Each slice still goes through the `CpuScheduler`, which is unchanged.
 - **The last reply and the trailers in one write** should save a wake-up at each end. The handler would have to say which reply is its last.
 - A call of 0.2 ms probably needs one lasting stream between two nodes, in place of a stream for each call, and a scanner that is not built anew.
 
-## A wrong turn
+## Wrong turns
+
+Turns were first sized by time alone. Their tiles are in memory together, so a job that fitted tile by tile could be refused, as a schedule of the simulation showed.
+A turn now also stops at 2 MiB, and a lane that is refused memory in a shared turn goes on one tile at a time.
 
 A cancelled call first interrupted its handler from a new virtual thread, so as not to hold up the socket's. The simulation cancels calls from its own thread, so that new thread ran outside it,
 and schedules died at random with no message. The hop is now in `AdmittedCall`, which only real sockets pass.

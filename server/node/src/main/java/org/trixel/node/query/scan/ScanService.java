@@ -101,6 +101,9 @@ public final class ScanService {
 
     private static final int MAX_TILES_A_TURN = 16;
 
+    /** The tiles of a turn are all in memory together. */
+    private static final long BYTES_A_TURN = 2 << 20;
+
     /** A tile that is ready for a core. */
     private record Loaded(Tile tile, TileInputLoader loader, TileWork work) {}
 
@@ -268,12 +271,19 @@ public final class ScanService {
          * Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less.
          */
         void runLane() {
+            runLane(new Lane());
+        }
+
+        private void runLane(Lane lane) {
             long bytes = isProbe ? 0 : ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
             boolean isLight = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
-            Lane lane = new Lane();
             try {
                 memory.withPreemptibleAccount(share, isLight ? bytes / 4 : bytes, lane::scanTiles);
             } catch (TrixelException e) {
+                if (e.code() == ErrorCode.LIMIT_EXCEEDED && lane.stopSharingTurns()) {
+                    runLane(lane);
+                    return;
+                }
                 if (e.code() != ErrorCode.LIMIT_EXCEEDED || !lane.hasLackedStoredHalo) {
                     throw e;
                 }
@@ -305,8 +315,11 @@ public final class ScanService {
             private @Nullable LaneScans scans;
             private boolean hasLackedStoredHalo;
 
-            /** By how long the last turn took. Cells are no guide: a series reads one of each patch. */
+            /** By the time and the memory that the last turn took. Cells are no guide: a series reads one of each patch. */
             private volatile int tilesNextTurn = 1;
+
+            private boolean mayShareTurns = true;
+            private boolean isTurnShared;
 
             @SuppressWarnings("NullAway.Init") // Each run of scanTiles sets it first.
             private MemoryAccount account;
@@ -355,6 +368,13 @@ public final class ScanService {
                 }
             }
 
+            /** Returns whether its last tiles shared a turn, so that each may fit in memory alone. */
+            boolean stopSharingTurns() {
+                boolean wasShared = isTurnShared;
+                mayShareTurns = isTurnShared = false;
+                return wasShared;
+            }
+
             private boolean hasTile() {
                 if (unfinished.isEmpty()) {
                     cursor.next().ifPresent(unfinished::add);
@@ -365,6 +385,8 @@ public final class ScanService {
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
                 TileInputLoader loader = loaderOf(tile);
+                long bytesBefore = account.total();
+                isTurnShared = false;
                 loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(first -> {
                     covered.add(item);
                     if (isProbe) {
@@ -372,15 +394,19 @@ public final class ScanService {
                         return;
                     }
                     TileWork work = first.needsCells() ? first : inTurn(() -> withNextSummarised(first));
-                    scan(withNextSmall(new Loaded(tile, loader, work)));
+                    List<Loaded> turn = withNextSmall(new Loaded(tile, loader, work), bytesBefore + BYTES_A_TURN);
+                    scan(turn);
+                    long fitting = BYTES_A_TURN * turn.size() / Math.max(1, account.total() - bytesBefore);
+                    tilesNextTurn = Math.clamp(fitting, 1, tilesNextTurn);
                 });
             }
 
             /** Loads and covers further tiles, if the last ones were quick. */
-            private List<Loaded> withNextSmall(Loaded first) {
+            private List<Loaded> withNextSmall(Loaded first, long maxBytes) {
                 List<Loaded> turn = new ArrayList<>(List.of(first));
-                int wanted = first.work.needsCells() ? tilesNextTurn : 1;
-                for (int taken = 1; taken < wanted && mayTakeMore(); taken++) {
+                int wanted = first.work.needsCells() && mayShareTurns ? tilesNextTurn : 1;
+                for (int taken = 1; taken < wanted && account.total() < maxBytes && mayTakeMore(); taken++) {
+                    isTurnShared = true;
                     cursor.next().ifPresent(next -> addTo(turn, next));
                 }
                 return turn;
@@ -432,6 +458,8 @@ public final class ScanService {
                     startAfresh();
                     return;
                 }
+                // A refusal of what it sends is not for want of memory.
+                isTurnShared = false;
                 countRead(turn);
                 for (Loaded each : turn) {
                     traffic.countReused(each.work.cellsReused());
