@@ -57,12 +57,29 @@ final class BlockCodes {
         }
         coded = codings.stream().mapToInt(Coding::slots).sum();
         loadBitmaps(frames);
+        List<CodeRange> ranges = codings.stream().map(CodeRange::new).toList();
         for (int line = 0; line < slots.lines(); line++) {
             loadLine(source, line);
+            include(ranges, line, loops);
         }
         List<Coding> stepped = new ArrayList<>();
         codings.forEach(coding -> quantise(coding, wantsFewestBytes ? 1 : MIN_BITS_SAVED, stepped));
-        return narrow(stepped, loops);
+        if (!stepped.equals(codings)) {
+            ranges = stepped.stream().map(CodeRange::new).toList();
+            for (int line = 0; line < slots.lines(); line++) {
+                include(ranges, line, loops);
+            }
+        }
+        codings = ranges.stream().map(CodeRange::narrowed).toList();
+        int differing = ranges.stream().mapToInt(range -> range.any ^ range.all).reduce(0, (some, more) -> some | more);
+        shift = Integer.numberOfTrailingZeros(differing) % Integer.SIZE;
+        return codings.stream().allMatch(coding -> coding.least() <= coding.greatest());
+    }
+
+    private void include(List<CodeRange> ranges, int line, StripLoops loops) {
+        for (CodeRange range : ranges) {
+            loops.include(range, layout.rows(), line * slots.count(), sheet.codes(), line * STRIPS * Sheet.STRIP);
+        }
     }
 
     private void loadBitmaps(FrameReader frames) {
@@ -144,21 +161,6 @@ final class BlockCodes {
             }
         }
         return count;
-    }
-
-    private boolean narrow(List<Coding> wide, StripLoops loops) {
-        codings = new ArrayList<>();
-        int differing = 0;
-        for (Coding coding : wide) {
-            CodeRange range = new CodeRange(coding);
-            for (int line = 0; line < slots.lines(); line++) {
-                loops.include(range, layout.rows(), line * slots.count(), sheet.codes(), line * STRIPS * Sheet.STRIP);
-            }
-            differing |= range.any ^ range.all;
-            codings.add(range.narrowed());
-        }
-        shift = Integer.numberOfTrailingZeros(differing) % Integer.SIZE;
-        return codings.stream().allMatch(coding -> coding.least() <= coding.greatest());
     }
 
     void writeMissing(ByteWriter out) {

@@ -130,10 +130,29 @@ final class StripExpander {
             rows.forEachMissing(step, cell -> doubles[cell] = Double.NaN);
             return encoder.encode(new LayerValues.Doubles(doubles, coding.packing()), IN_ORDER, cells);
         }
-        for (int cell = 0, count = cells.count(); cell < count; cell++) {
-            floats[cell] = (float) coding.number(codes[from + cell], 0);
-        }
+        toFloats(coding, from, cells.count());
         rows.forEachMissing(step, cell -> floats[cell] = Float.NaN);
         return encoder.encode(floats, coding.packing(), cells);
+    }
+
+    /** As {@link Coding#number}, in loops that become vector code. */
+    private void toFloats(Coding coding, int from, int count) {
+        int[] in = codes;
+        float[] numbers = floats;
+        if (coding.kind() == Kind.FLOAT) {
+            for (int cell = 0; cell < count; cell++) {
+                numbers[cell] = Float.intBitsToFloat(Coding.flip(in[from + cell]));
+            }
+        } else if (coding.kind() == Kind.WHOLE) {
+            for (int cell = 0; cell < count; cell++) {
+                numbers[cell] = (float) in[from + cell];
+            }
+        } else {
+            double step = coding.step();
+            double origin = coding.origin();
+            for (int cell = 0; cell < count; cell++) {
+                numbers[cell] = (float) (in[from + cell] * step + origin);
+            }
+        }
     }
 }

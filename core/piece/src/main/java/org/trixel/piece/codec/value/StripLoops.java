@@ -64,16 +64,22 @@ class StripLoops {
 
     /**
      * Undoes {@link #predict} for the wanted slots of a strip, whose codes start at {@code from}. From there on it writes
-     * the errors of each slot's cells without gaps and then zeros, and at a sixteenth of that, the bits that they need.
+     * the errors of each slot's cells without gaps and then zeros, and at a sixteenth of that, the bits that they need. The errors may be the codes.
      */
-    void findErrors(
+    static void findErrors(
             StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
         for (int left = cursor.wanted; left != 0; left &= left - 1) {
             findErrorsOf(cursor, Integer.numberOfTrailingZeros(left), at, column, codes, from, sheet, errors, widths);
         }
     }
 
-    static void findErrorsOf(
+    /** Likewise, if every cell has a code at every slot. Other strips lie only at edges and coasts. */
+    void findErrorsOfFull(
+            StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
+        findErrors(cursor, at, column, codes, from, sheet, errors, widths);
+    }
+
+    private static void findErrorsOf(
             StripCursor cursor,
             int slot,
             int at,
@@ -95,16 +101,17 @@ class StripLoops {
         int carried = cursor.usesLeft ? -1 : 0;
         int rise = cursor.carries[slot * LANES + CARRY];
         int needed = 0;
-        Arrays.fill(errors, first, first + LANES, 0);
-        for (int lane = 0, next = first; lane < LANES; lane++) {
+        int next = first;
+        for (int lane = 0; lane < LANES; lane++) {
             int has = -(cells >>> lane & 1);
             int error = codes[first + lane] - sheet[above + lane] - (rise & carried) & has;
             rise = (rise & carried) + error;
             sheet[to + lane] = sheet[above + lane] + rise;
             errors[next] = error >> cursor.shift;
-            needed |= errors[next] << 1 ^ errors[next] >> 31;
+            needed |= errors[next] << 1 ^ errors[next];
             next -= has;
         }
+        Arrays.fill(errors, next, first + LANES, 0);
         cursor.carries[slot * LANES + CARRY] = rise;
         widths[first / LANES] = (byte) (Integer.SIZE - Integer.numberOfLeadingZeros(needed));
     }
@@ -161,7 +168,7 @@ class StripLoops {
                 loops.predictFull(cursor, 0, 0, starts, sheet, 0);
                 loops.pack(errors, 0, form + 1, 3 + form, 9, widths, 0);
                 cursor.wanted &= slots[form & 1].all();
-                loops.findErrors(cursor, 0, form * LANES, codes, 0, sheet, errors, widths);
+                loops.findErrorsOfFull(cursor, 0, form * LANES, codes, 0, sheet, errors, widths);
                 loops.include(ranges[form & 1], rows, 0, codes, 0);
             }
         };

@@ -34,10 +34,12 @@ final class StripWriter {
     private final BlockCodes codes = new BlockCodes();
     private final StripCursor cursor = new StripCursor();
     private final int[] above = new int[STRIPS * STRIP];
-    private final int[] errors = new int[Slots.MAX * STRIPS * STRIP];
+
+    /** The errors of a trial. The last pass writes its own over the codes, which are in the processor's cache by then. */
+    private final int[] tried = new int[Slots.MAX * STRIPS * STRIP];
 
     /** For each strip and slot, the bits that its errors need. */
-    private final byte[] needs = new byte[errors.length / LANES];
+    private final byte[] needs = new byte[Slots.MAX * STRIPS * Slots.MAX];
 
     private final int[] changes = new int[Slots.MAX * STRIPS];
 
@@ -45,7 +47,7 @@ final class StripWriter {
     private final int[] counts = new int[Integer.SIZE + 1];
 
     private final ByteWriter out = new ByteWriter(256);
-    private final byte[] body = new byte[errors.length * Integer.BYTES + BlockBuffer.SPARE_BYTES];
+    private final byte[] body = new byte[needs.length * LANES * Integer.BYTES + BlockBuffer.SPARE_BYTES];
     private Slots slots = Slots.of(1);
 
     /** @param length that of the block which it is to beat */
@@ -68,11 +70,8 @@ final class StripWriter {
         // Every eighth step chooses the predictor.
         int sample = codes.codedSlots()
                 & slots.ofSteps(0x01010101 << Integer.numberOfTrailingZeros(codes.codedSlots()) & slots.ofRow(0));
-        boolean usesLeft =
-                findErrors(true, sample, loops) * (1 + thrift * PRICE_OF_LEFT) < findErrors(false, sample, loops);
-        if (usesLeft || sample != codes.codedSlots()) {
-            findErrors(usesLeft, codes.codedSlots(), loops);
-        }
+        boolean usesLeft = tryErrors(true, sample, loops) * (1 + thrift * PRICE_OF_LEFT) < tryErrors(false, sample, loops);
+        findErrors(usesLeft, codes.codedSlots(), codes.sheet(), loops);
         int pace = choosePace(thrift);
         if (measure(pace, 1) >= length) {
             return Optional.empty();
@@ -90,7 +89,16 @@ final class StripWriter {
     }
 
     /** Returns the bits that they need, were each slot to have its own width. */
-    private long findErrors(boolean usesLeft, int wanted, StripLoops loops) {
+    private int tryErrors(boolean usesLeft, int wanted, StripLoops loops) {
+        findErrors(usesLeft, wanted, tried, loops);
+        int bits = 0;
+        for (int index = 0; index < slots.lines() * STRIPS * Slots.MAX; index++) {
+            bits += needs[index];
+        }
+        return bits;
+    }
+
+    private void findErrors(boolean usesLeft, int wanted, int[] errors, StripLoops loops) {
         long[] rows = codes.layout().rows();
         cursor.setForm(slots, rows, usesLeft, codes.shift());
         cursor.wanted = wanted;
@@ -100,15 +108,15 @@ final class StripWriter {
             Arrays.fill(cursor.carries, 0);
             for (int strip = 0; strip < STRIPS; strip++) {
                 int from = (line * STRIPS + strip) * STRIP;
-                loops.findErrors(
-                        cursor, line * slots.count(), strip * LANES, codes.sheet(), from, above, errors, needs);
+                int at = line * slots.count();
+                int cells = changes[line * STRIPS + strip] == 0 ? cellsOf(line * STRIPS + strip, 0) : -1;
+                if (cells == LANES) {
+                    loops.findErrorsOfFull(cursor, at, strip * LANES, codes.sheet(), from, above, errors, needs);
+                } else if (cells != 0) {
+                    StripLoops.findErrors(cursor, at, strip * LANES, codes.sheet(), from, above, errors, needs);
+                }
             }
         }
-        int bits = 0;
-        for (int index = 0; index < slots.lines() * STRIPS * Slots.MAX; index++) {
-            bits += needs[index];
-        }
-        return bits;
     }
 
     private int choosePace(double thrift) {
@@ -195,7 +203,7 @@ final class StripWriter {
                     names[runs >> 1] |= (byte) (Long.bitCount(header.widths() & (1L << width) - 1) << (runs & 1) * 4);
                     runs++;
                     int length = cells * width + 7 >> 3;
-                    loops.pack(errors, strip * STRIP + first * LANES, end - first, width, length, body, size);
+                    loops.pack(codes.sheet(), strip * STRIP + first * LANES, end - first, width, length, body, size);
                     size += (end - first) * length;
                 }
             }

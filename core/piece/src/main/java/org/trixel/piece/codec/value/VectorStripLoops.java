@@ -226,35 +226,34 @@ final class VectorStripLoops extends StripLoops {
         return -1;
     }
 
-    /** Strips with gaps lie only at edges and coasts, and are left to the scalar loop. */
     @Override
-    void findErrors(
+    void findErrorsOfFull(
             StripCursor cursor, int at, int column, int[] codes, int from, int[] sheet, int[] errors, byte[] widths) {
+        IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
+        IntVector western = lanes.sub(1);
+        VectorMask<Integer> isFirst = lanes.eq(0);
+        IntVector shift = IntVector.broadcast(INTS, cursor.shift);
+        int[] carries = cursor.carries;
+        boolean usesLeft = cursor.usesLeft;
+        int to = column * Slots.MAX;
+        int firstWidth = from / LANES;
         for (int left = cursor.wanted; left != 0; left &= left - 1) {
             int slot = Integer.numberOfTrailingZeros(left);
-            if ((char) (cursor.rows[at + slot] >>> column) != Character.MAX_VALUE) {
-                findErrorsOf(cursor, slot, at, column, codes, from, sheet, errors, widths);
-                continue;
-            }
-            int needed = 0;
+            IntVector needed = IntVector.zero(INTS);
             for (int lane = 0; lane < LANES; lane += SIZE) {
                 IntVector code = IntVector.fromArray(INTS, codes, from + slot * LANES + lane);
-                IntVector error = code.sub(
-                        IntVector.fromArray(INTS, sheet, column * Slots.MAX + cursor.above(slot) * LANES + lane));
-                code.intoArray(sheet, column * Slots.MAX + slot * LANES + lane);
-                if (cursor.usesLeft) {
-                    IntVector lanes = IntVector.fromArray(INTS, INDEXES, 0);
-                    IntVector western =
-                            lanes.sub(1).selectFrom(error).blend(cursor.carries[slot * LANES + CARRY], lanes.eq(0));
-                    error.intoArray(cursor.carries, slot * LANES + CARRIES);
-                    error = error.sub(western);
+                IntVector error = code.sub(IntVector.fromArray(INTS, sheet, to + cursor.above(slot) * LANES + lane));
+                code.intoArray(sheet, to + slot * LANES + lane);
+                if (usesLeft) {
+                    IntVector expected = western.selectFrom(error).blend(carries[slot * LANES + CARRY], isFirst);
+                    error.intoArray(carries, slot * LANES + CARRIES);
+                    error = error.sub(expected);
                 }
-                error = error.lanewise(ASHR, cursor.shift);
+                error = error.lanewise(ASHR, shift);
                 error.intoArray(errors, from + slot * LANES + lane);
-                needed |=
-                        error.add(error).lanewise(XOR, error.lanewise(ASHR, 31)).reduceLanes(OR);
+                needed = needed.or(error.add(error).lanewise(XOR, error));
             }
-            widths[from / LANES + slot] = (byte) (Integer.SIZE - Integer.numberOfLeadingZeros(needed));
+            widths[firstWidth + slot] = (byte) (Integer.SIZE - Integer.numberOfLeadingZeros(needed.reduceLanes(OR)));
         }
     }
 
