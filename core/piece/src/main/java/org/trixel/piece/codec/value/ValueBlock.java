@@ -62,7 +62,7 @@ public final class ValueBlock {
         return having(-1);
     }
 
-    /** Valid until another frame is asked for. */
+    /** Valid until another frame is asked for, by this method. */
     public FrameReader at(int frame) {
         return having(1 << frame).at(frame);
     }
@@ -70,7 +70,8 @@ public final class ValueBlock {
     private FrameReader having(int wanted) {
         if (frames == null || (wanted & ~available) != 0) {
             int next = frames == null ? wanted : -1;
-            frames = new FrameReader(content, buffer, frameCount, cells, next);
+            // A reader of one frame may still be in use when the rest are expanded, so it gets bytes of its own.
+            frames = new FrameReader(content, next == -1 ? buffer : new BlockBuffer(), frameCount, cells, next);
             available = next;
         }
         return frames;

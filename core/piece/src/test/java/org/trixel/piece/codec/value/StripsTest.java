@@ -47,6 +47,10 @@ class StripsTest {
             return new Sample(cells, slots, values, random.nextBoolean());
         }
 
+        double[] valuesAt(int step) {
+            return IntStream.range(0, cells.count()).mapToDouble(values.get(step)::value).toArray();
+        }
+
         List<byte[]> frames() {
             FrameEncoder encoder = new FrameEncoder(CellMask.MAX_CELLS);
             int[] inOrder = IntStream.range(0, cells.count()).toArray();
@@ -66,6 +70,7 @@ class StripsTest {
             if (block.isPresent()) {
                 byte[] bytes = block.get().join();
                 checkRows(sample, bytes, new StripLoops(), random, seed);
+                checkAsDocumented(sample, bytes, seed);
                 checkFrames(sample, bytes, block.get().bounds(), seed);
                 StripHeader header = StripHeader.read(sample.slots(), ChecksummedBlock.open(bytes));
                 forms.add(header.usesLeft() + " " + header.pace());
@@ -97,6 +102,21 @@ class StripsTest {
                 checkRows(sample, bytes, new VectorStripLoops(), random, seed);
             }
         }
+    }
+
+    @Test
+    void aFrameStaysReadableWhileTheRestAreExpanded() {
+        CellMask cells = CellMask.first(CellMask.MAX_CELLS);
+        int[] places = IntStream.range(0, cells.count()).toArray();
+        Sample sample = new Sample(cells, Slots.of(4), RandomValues.smooth(new Random(1), 4, places, Long.SIZE), false);
+        BlockBuffer buffer = new BlockBuffer(write(sample, new StripLoops()).orElseThrow().join());
+        var _ = buffer.expanded(ChecksummedBlock.MAX_BYTES);
+        ValueBlock block = new ValueBlock(buffer, 4, cells);
+
+        FrameReader last = block.at(3);
+        var _ = block.frames();
+
+        assertThat(Arrays.mismatch(decode(last), sample.valuesAt(3))).isEqualTo(-1);
     }
 
     /** The checksum is left out, as it would be right in a block that a faulty writer made. */
@@ -151,15 +171,20 @@ class StripsTest {
         }
     }
 
+    private static void checkAsDocumented(Sample sample, byte[] block, int seed) {
+        double[][] found = new DocumentedStrips(ChecksummedBlock.open(block), sample.cells(), sample.slots().steps()).values();
+        for (int step = 0; step < found.length; step++) {
+            assertThat(Arrays.mismatch(found[step], sample.valuesAt(step))).as("seed %d", seed).isEqualTo(-1);
+        }
+    }
+
     private static void checkFrames(Sample sample, byte[] block, BlockBounds bounds, int seed) {
         int steps = sample.slots().steps();
         assertThat(StripExpander.verify(ChecksummedBlock.open(block), steps, sample.cells()))
                 .isEqualTo(bounds);
         FrameReader frames = new FrameReader(block, steps, sample.cells());
         for (int step = 0; step < steps; step++) {
-            double[] values = IntStream.range(0, sample.cells().count())
-                    .mapToDouble(sample.values().get(step)::value)
-                    .toArray();
+            double[] values = sample.valuesAt(step);
             frames.at(step).verifyValues();
             assertThat(Arrays.mismatch(decode(frames), values))
                     .as("seed %d", seed)
