@@ -69,10 +69,23 @@ def without_leap_days(millis: int) -> int:
     return millis - int(np.clip(millis - _leap_days(), 0, DAY).sum())
 
 
+def in_noleap_calendar(millis: NDArray[np.int64]) -> NDArray[np.int64]:
+    """The same dates, none of which is a 29 February, as that calendar counts them from its own 1970."""
+    return millis - DAY * (_leap_days().searchsorted(millis, "right") - _leap_days().searchsorted(0))
+
+
 def with_leap_days(millis: NDArray[np.int64]) -> NDArray[np.int64]:
     """The times that `without_leap_days` was given."""
     skipped = _leap_days() - DAY * np.arange(len(_leap_days()))
     return millis + DAY * skipped.searchsorted(millis, "right")
+
+
+def millis_of(dates: Any) -> NDArray[np.int64]:
+    """Of numpy's dates or cftime's. Those of `noleap` take the standard calendar's clock, as on the nodes."""
+    if (dates := np.asarray(dates)).dtype.kind == "M" or not dates.size:
+        return np.asarray(dates.astype("datetime64[ms]"), np.int64)
+    millis = np.asarray(cftime.date2num(dates, "milliseconds since 1970-01-01"), np.int64)
+    return with_leap_days(millis + without_leap_days(0)) if dates.flat[0].calendar == "noleap" else millis
 
 
 def period_of(label: object, calendar: str) -> tuple[int, int]:

@@ -29,6 +29,9 @@ import org.trixel.protocol.v1.ExportList;
 
 /** Which units and pieces have a dataset's cells in a window at a snapshot, from the catalog alone. */
 record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindow window) {
+    /** In one request. */
+    static final int MAX_GRANULES = 1024;
+
     private static final long MAX_PAGE_BYTES = 64 << 20;
 
     /** @param units the indexes of the wanted ones, among those of the batch's ingest */
@@ -55,7 +58,8 @@ record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindo
         return rest.length() == 0 || dataset.schema().isTimeless() ? rest : catalog.firstPage(dataset.id(), rest);
     }
 
-    Collection<ExportList.Unit> units() {
+    /** @param countsOnce whether a batch's cells of a granule count only in the window in which they begin */
+    Collection<ExportList.Unit> units(boolean countsOnce) {
         Map<Long, ExportList.Unit> byKey = new TreeMap<>();
         OptionalLong cellsOfStep = cellsOfStep();
         for (StoredBatch batch : batches()) {
@@ -63,10 +67,12 @@ record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindo
             double share = cellsOfStep.isPresent() ? 1 : shareInRegion(batch);
             for (StoredBatch.Unit unit : batch.unitsAt(snapshot)) {
                 if (share > 0 && timesOf(unit).length() > 0) {
+                    boolean isCounted =
+                            !countsOnce || window.times().contains(unit.times().start());
                     ExportList.Unit part = ExportList.Unit.newBuilder()
                             .setGranule(unit.granule())
                             .setTimes(ModelWire.encode(timesOf(unit)))
-                            .setCells(cellsOfStep.orElse((long) Math.ceil(share * unit.cells())))
+                            .setCells(cellsOfStep.orElse(isCounted ? (long) Math.ceil(share * unit.cells()) : 0))
                             .build();
                     byKey.merge(
                             dataset.schema().isTimeless() ? 0 : unit.key(),
@@ -109,7 +115,16 @@ record ExportPlan(CatalogView catalog, Dataset dataset, long snapshot, CellWindo
     }
 
     /** @param granules of a swath, those that are wanted */
-    Iterable<Source> sources(Set<String> granules) {
+    Iterable<Source> allSources(Set<String> granules) {
+        return Iterables.concat(Iterables.transform(pages(), page -> page.sources(granules)));
+    }
+
+    /** For a source that cannot be had: whether it may have a cell to give. */
+    boolean needs(Source source) {
+        return source.batch().mayShowCells(source.tile(), window.times(), snapshot);
+    }
+
+    private Iterable<Source> sources(Set<String> granules) {
         return Iterables.concat(Iterables.transform(batches(), batch -> sourcesIn(batch, granules)));
     }
 
