@@ -70,7 +70,8 @@ final class StripWriter {
         // Every eighth step chooses the predictor.
         int sample = codes.codedSlots()
                 & slots.ofSteps(0x01010101 << Integer.numberOfTrailingZeros(codes.codedSlots()) & slots.ofRow(0));
-        boolean usesLeft = tryErrors(true, sample, loops) * (1 + thrift * PRICE_OF_LEFT) < tryErrors(false, sample, loops);
+        boolean usesLeft =
+                tryErrors(true, sample, loops) * (1 + thrift * PRICE_OF_LEFT) < tryErrors(false, sample, loops);
         findErrors(usesLeft, codes.codedSlots(), codes.sheet(), loops);
         int pace = choosePace(thrift);
         if (measure(pace, 1) >= length) {

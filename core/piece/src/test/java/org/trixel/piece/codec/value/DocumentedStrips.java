@@ -116,7 +116,8 @@ final class DocumentedStrips {
 
     /** By step and cell. */
     double[][] values() {
-        double[][] values = new double[steps][Arrays.stream(cells).mapToInt(Long::bitCount).sum()];
+        double[][] values =
+                new double[steps][Arrays.stream(cells).mapToInt(Long::bitCount).sum()];
         for (int step = 0; step < steps; step++) {
             int[] above = new int[64];
             Arrays.fill(above, middles[step]);

@@ -48,7 +48,9 @@ class StripsTest {
         }
 
         double[] valuesAt(int step) {
-            return IntStream.range(0, cells.count()).mapToDouble(values.get(step)::value).toArray();
+            return IntStream.range(0, cells.count())
+                    .mapToDouble(values.get(step)::value)
+                    .toArray();
         }
 
         List<byte[]> frames() {
@@ -109,7 +111,8 @@ class StripsTest {
         CellMask cells = CellMask.first(CellMask.MAX_CELLS);
         int[] places = IntStream.range(0, cells.count()).toArray();
         Sample sample = new Sample(cells, Slots.of(4), RandomValues.smooth(new Random(1), 4, places, Long.SIZE), false);
-        BlockBuffer buffer = new BlockBuffer(write(sample, new StripLoops()).orElseThrow().join());
+        BlockBuffer buffer =
+                new BlockBuffer(write(sample, new StripLoops()).orElseThrow().join());
         var _ = buffer.expanded(ChecksummedBlock.MAX_BYTES);
         ValueBlock block = new ValueBlock(buffer, 4, cells);
 
@@ -172,9 +175,15 @@ class StripsTest {
     }
 
     private static void checkAsDocumented(Sample sample, byte[] block, int seed) {
-        double[][] found = new DocumentedStrips(ChecksummedBlock.open(block), sample.cells(), sample.slots().steps()).values();
+        double[][] found = new DocumentedStrips(
+                        ChecksummedBlock.open(block),
+                        sample.cells(),
+                        sample.slots().steps())
+                .values();
         for (int step = 0; step < found.length; step++) {
-            assertThat(Arrays.mismatch(found[step], sample.valuesAt(step))).as("seed %d", seed).isEqualTo(-1);
+            assertThat(Arrays.mismatch(found[step], sample.valuesAt(step)))
+                    .as("seed %d", seed)
+                    .isEqualTo(-1);
         }
     }
 
