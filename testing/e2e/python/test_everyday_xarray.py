@@ -7,7 +7,7 @@ import xarray as xr
 
 import trixel as tx
 from harness.notebook_data import grid
-from trixel.lazy import lowering, plans
+from trixel.lazy import evaluation, lowering, plans
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore::RuntimeWarning", "ignore::FutureWarning", "ignore::trixel.CoverageWarning"
@@ -184,3 +184,86 @@ def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_co
     print(*refusals, sep="\n")
     assert not failures, "\n".join(failures)
     assert len(refusals) <= job_count // 6
+
+
+ON_NODES = [
+    "(d.pr - d.v.isel(lev=0)).weighted(np.cos(np.deg2rad(d.lat))).mean(['lat', 'lon'])",
+    "d.pr.rolling(time=3).sum().resample(time='W').max()",
+    "d.pr.coarsen(lat=2, lon=2).mean().max('time')",
+    "d.pr.isel(lat=slice(1, None)).coarsen(lon=3, boundary='trim').sum()",
+    "d.pr.sel(lat=points(41, 54), lon=points(9, -21), method='nearest').mean('time')",
+    "d.v.idxmax('lev').mean('time')",
+    "d.pr.polyfit('time', 1).polyfit_coefficients.sel(degree=1) * 1e14",
+    "(d.pr > 4).resample(time='10D').map(lambda x: x.cumsum('time').where(~x).ffill('time').mean('time'))",
+    "xr.where(d.pr > 4, 1, 0).groupby('time.month').mean()",
+    "(d.v * local(d.v, 'time', 'lev', 'lat', 'lon') / 7).mean('time')",
+]
+
+
+@pytest.mark.parametrize("formula", ON_NODES)
+def test_the_nodes_do_the_work(on_nodes, data, formula):
+    names = {"np": np, "xr": xr, "local": local, "points": lambda *each: xr.DataArray(list(each), dims="point")}
+    found, wanted = (eval(formula, names | {"d": each["noleap"]}) for each in (on_nodes, data))
+    assert_same(found.compute(), wanted)
+
+
+def spread(x):
+    options = {"input_core_dims": [["time"]], "vectorize": True, "dask": "parallelized", "output_dtypes": [float]}
+    return xr.apply_ufunc(lambda series: np.ptp(series[:2]), x, **options)
+
+
+def test_fetched_cells_are_bounded_before_any_moves(cluster, data, monkeypatch):
+    address, pr = (cluster.env()["TRIXEL_URL"], cluster.env()["TRIXEL_TOKEN"]), data["months"].pr
+    with tx.connect(*address, max_cell_bytes=pr[:, :2].nbytes) as store:
+        x = store["months"].pr
+        assert_same(spread(x[:, :2]).compute(), spread(pr[:, :2]))
+        assert_same(x.compute(), pr)
+        told = (x.mean("time") + spread(x)).explain()
+        assert len(told["on_nodes"]) == 1 and told["on_client"] == {
+            "operations": ["apply_ufunc"],
+            "cell_bytes": pr.nbytes,
+        }
+        monkeypatch.setattr(evaluation, "_cells", None)
+        for lacking, use in {
+            "apply_ufunc": (spread(x[:, :2]) + spread(x[:, 2:]).sum()).compute,
+            "argsort": x.argsort,
+            "polyfit": lambda: x.polyfit("time", 2),
+        }.items():
+            with pytest.raises(tx.Refused, match=f"cannot compute .*{lacking}.*max_cell_bytes"):
+                use()
+        with pytest.raises(tx.Refused, match="max_bytes"):
+            x.compute(max_bytes=pr.nbytes - 1)
+
+
+def test_jobs_and_cells_read_one_snapshot(store, data):
+    store.ingest("changing", (plain := data["months"][["pr"]]), create=True)
+    x, version = store["changing"].pr, store.version
+    mixed = x.mean("time") + spread(x)
+    store.ingest("changing", 2 * plain)
+    assert_same(found := mixed.compute(), plain.pr.mean("time") + spread(plain.pr))
+    assert found.snapshot == version
+    assert_same((x - store["changing"].pr).max().compute(), xr.DataArray(0))
+
+
+def test_a_graph_that_is_one_job_can_be_submitted_and_saved(store, data):
+    def seasons(x):
+        return x.rolling(time=2).mean().groupby("time.season").max()
+
+    def years(x):
+        return x.diff("time").groupby("time.year").max()
+
+    x, plain = store["months"].pr, data["months"].pr
+    assert_same(seasons(x).submit().result().pr, seasons(plain))
+    assert_same(years(x).save("years").pr.compute(), years(plain))
+    with pytest.raises(tx.Refused, match="cannot label season"):
+        seasons(x).save("seasons")
+
+
+def test_a_change_in_place_ends_the_jobs_spelling(store, data):
+    lazy, plain = (each["months"].pr.mean("time") for each in (store, data))
+    for x in lazy, plain:
+        x.coords["lat"] = x.lat.values[::-1]
+    assert_same(lazy.compute(), plain)
+    weights = store["months"].lat * 1
+    weights[0] = 0
+    assert (store["months"].pr * weights).max(["time", "lon"]).compute()[0] == 0

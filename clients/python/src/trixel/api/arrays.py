@@ -79,6 +79,13 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         """These values where `cond` is true, and `other` elsewhere. A test of a missing value is false."""
         return self._combine(logic.where, self, cond(self) if callable(cond) else cond, other)
 
+    def fillna(self, value: object) -> R:
+        return self._combine(lambda x, other: call("if", call("missing", x), other, x), self, value)
+
+    def clip(self, min: object = None, max: object = None) -> R:
+        above = self if min is None else cast(Lazy[R], self._apply("greatest", self, min))
+        return above._with(above._query) if max is None else above._apply("least", above, max)
+
     def isnull(self) -> R:
         return self._apply("missing", self)
 

@@ -12,11 +12,12 @@ import numpy as np
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, drivers, graph, periods, rewrites, tables
+from trixel.lazy import arithmetic, drivers, graph, groupings, rewrites, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
-from trixel.lazy.places import Placed, Source, covering, used
+from trixel.lazy.places import Placed, Source, covering, used, wrapped
 from trixel.lazy.tables import Dates, Field
 from trixel.query import aggregates, grouping
+from trixel.query.area import Area
 from trixel.query.expression import (
     EARLIER,
     NULL,
@@ -30,7 +31,7 @@ from trixel.query.expression import (
     number,
     rewrite,
 )
-from trixel.query.frames import MAP, Cells, Classes, Grid, Join, Reduction, Stored, Variable
+from trixel.query.frames import MAP, Cells, Classes, Grid, Join, NewGrid, Reduction, Stored, Variable
 from trixel.query.model import Pooling, Query
 
 _ZERO = Number(0)
@@ -338,9 +339,23 @@ class _Job:
             fill = 0 if node.function in ("count", "sum") else np.nan
             placed = placed._replace(gaps=reduce(np.logical_or, holes), fill=fill)
 
+        gridded = self._on_new_grid()
+        if gridded:
+            rows, columns = (gridded[name][1] for name in MAP)
+            # A new grid has its own extent, so the masks below pick the cells.
+            cells, space = replace(self._cells, area=Area()), []
+            frame = replace(frame, cells=cells, space=NewGrid(rows, columns), keep=None)
+            for name, (own, centres, each) in gridded.items():
+                as_labels = wrapped if name == "lon" else np.asarray
+                labels[name], self._domain[name] = along(as_labels(each), own, ndim), driver.placed.domain[name]
+                placed.domain[name] = as_labels(np.array(centres, float))
+
         # Steps that are kept but not wanted are left empty too, since a window of this stage would take them in.
         masks = [test for name in self._domain if name not in space and (test := self._is_selected(name))]
         for place, key in enumerate(node.keys):
+            if any(own == len(node.kept) + place for own, _, _ in gridded.values()):
+                masks += self._is_in_a_group(key)
+                continue
             if frame.time is None and (found := self._in_time(frame, key)):
                 frame, name, own, edges = found
                 placed = (
@@ -348,9 +363,7 @@ class _Job:
                     if edges is None
                     else placed._replace(domain={**placed.domain, name: edges[:-1]}, end=edges[-1])
                 )
-                assert isinstance(key.codes, Local)
-                is_in = (key.codes.values >= 0) & (key.codes.values < key.groups)
-                masks += [] if is_in.all() else [self._table(is_in)]
+                masks += self._is_in_a_group(key)
             else:
                 name, own = f"key{place}", np.arange(key.groups, dtype=float)
                 classes = Classes(name, self._formula(key.codes), "values", range(key.groups))
@@ -370,6 +383,32 @@ class _Job:
             if loop in query.kept():
                 labels[loop.dimension] = along(np.array(loop.values, float), node.kept.index(axis), ndim)
         return placed._replace(query=query)
+
+    def _is_in_a_group(self, key: Key) -> list[Expression]:
+        assert isinstance(key.codes, Local)
+        is_in = (key.codes.values >= 0) & (key.codes.values < key.groups)
+        return [] if is_in.all() else [self._table(is_in)]
+
+    def _on_new_grid(self) -> dict[str, tuple[int, range, Values]]:
+        """If keys make even blocks of the map: for `lat` and `lon`, the result's axis, the centres and each group's."""
+        node, found = self._node, {}
+        if not node.keys or node.options == drivers.AS_LEVELS or self._driver.placed.query.on_cells()[0].area != Area():
+            return {}
+        for axis, names in self._dimensions.items():
+            if names not in (["lat"], ["lon"]):
+                continue
+            choices = (
+                [(node.kept.index(axis), np.arange(self._shape[axis]), self._shape[axis])] if axis in node.kept else []
+            )
+            choices += [
+                (len(node.kept) + place, key.codes.values.ravel(), key.groups)
+                for place, key in enumerate(node.keys)
+                if isinstance(key.codes, Local) and varying(key.codes.values) == [axis]
+            ]
+            labels = self._driver.labels[names[0]].ravel()
+            if len(choices) == 1 and (even := groupings.even_centres(names[0], labels, *choices[0][1:])):
+                found[names[0]] = (choices[0][0], *even)
+        return found if len(found) == 2 and any(own >= len(node.kept) for own, _, _ in found.values()) else {}
 
     def _aggregate(self, x: Expression) -> Expression:
         function, options = self._node.function, self._node.options
@@ -395,4 +434,4 @@ class _Job:
         if [self._dimensions.get(axis) for axis in varying(key.codes.values)] != [["time"]]:
             return None
         stamps, codes = self._driver.labels["time"].ravel(), key.codes.values.ravel()
-        return periods.recognised(self._lowering.coverage, frame, stamps, codes, key.groups)
+        return groupings.in_time(self._lowering.coverage, frame, stamps, codes, key.groups)

@@ -17,6 +17,7 @@ from trixel.query.frames import (
     Cells,
     Degrees,
     Grid,
+    NewGrid,
     Reduction,
     SavedPeriods,
     Shape,
@@ -252,6 +253,8 @@ class _Compiler:
 
     def _space(self, reduction: Reduction) -> dict[str, Any]:
         match reduction.space:
+            case NewGrid(latitudes=rows, longitudes=columns):
+                return {"grid": {"lat": _even_axis(rows), "lon": _even_axis(columns)}}
             case Degrees(microdegrees=size):
                 return {"degrees": plain(size / MICRO)}
             case Trixels(level=level):
@@ -281,6 +284,10 @@ class _Compiler:
             read = [part.get("from"), part.get("group", {}).get("grid")]
             read += [join.get("dataset", alias) for alias, join in part.get("join", {}).items()]
             self._datasets.update(name for name in read if isinstance(name, str) and name not in stages)
+
+
+def _even_axis(centres: range) -> dict[str, float]:
+    return {"start": plain(centres.start / MICRO), "step": plain(centres.step / MICRO), "count": len(centres)}
 
 
 def _without_empty(mapping: dict[str, Any]) -> dict[str, Any]:

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
 from trixel.errors import Refused, bad_job
-from trixel.query.area import HALF_TURN, POLE, Area, Axes, Box
+from trixel.query.area import HALF_TURN, POLE, Area, Axes, Box, wrapped
 from trixel.query.expression import Branch, Expression, Level
 from trixel.query.regions import Regions
 
@@ -195,6 +195,17 @@ class Degrees:
 
 
 @dataclass(frozen=True)
+class NewGrid:
+    """Even centres, in microdegrees. The longitudes may run on past 180 degrees."""
+
+    latitudes: range
+    longitudes: range
+
+    def axes(self) -> Axes:
+        return Axes(self.latitudes, tuple(map(wrapped, self.longitudes)))
+
+
+@dataclass(frozen=True)
 class Trixels:
     level: int
 
@@ -218,7 +229,7 @@ class Classes:
         return Level(self.name, self.members[:-1] if self.kind == "bins" else self.members)
 
 
-Space: TypeAlias = Degrees | Trixels | Grid | Regions
+Space: TypeAlias = NewGrid | Degrees | Trixels | Grid | Regions
 
 
 @dataclass(frozen=True)
@@ -238,7 +249,7 @@ class Reduction:
         if isinstance(self.space, Grid):
             grid = self.space.source.shape
             shape = grid._replace(calendar=shape.calendar, has_time=shape.has_time, is_swath=False)
-        elif isinstance(self.space, Degrees):
+        elif isinstance(self.space, Degrees | NewGrid):
             shape = shape._replace(space=MAP, axes=self.space.axes())
         shape = shape._replace(is_noleap=self.cells.source.shape.is_noleap)
         return shape._replace(space=(self.keep,)) if self.keep else shape

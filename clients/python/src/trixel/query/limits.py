@@ -10,13 +10,14 @@ from numpy.typing import NDArray
 
 from trixel import times
 from trixel.errors import bad_job
-from trixel.query.area import HALF_TURN, MICRO, TURN, Area, Box, wrapped
+from trixel.query.area import HALF_TURN, MICRO, TURN, Arc, Area, Box, wrapped
 from trixel.query.expression import Expression, Number, Text, call, walk
 from trixel.query.frames import (
     MAP,
     Cells,
     Degrees,
     Grid,
+    NewGrid,
     Reduction,
     SavedPeriods,
     Source,
@@ -291,6 +292,8 @@ def _covered_box(source: Source, coverage: Coverage) -> Box:
 
 
 def _box_of_groups(reduction: Reduction, coverage: Coverage) -> Box:
+    if isinstance(space := reduction.space, NewGrid):
+        return Box(space.latitudes[0], space.latitudes[-1], Arc.between(space.longitudes[0], space.longitudes[-1]))
     box = _box_of_job(reduction, coverage, is_map=True)
     if isinstance(reduction.space, Degrees):
         return box.group_centres(reduction.space.microdegrees)

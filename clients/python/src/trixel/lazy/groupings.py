@@ -1,4 +1,4 @@
-"""Finds a job's own periods or cycle in the groups that xarray has made of some steps. Those are the quickest."""
+"""Finds a job's own groups, which are the quickest, in those that xarray has made: periods, a cycle, or a grid."""
 
 from collections.abc import Iterator
 from dataclasses import replace
@@ -7,14 +7,15 @@ import numpy as np
 
 from trixel import times
 from trixel.lazy.graph import Values
-from trixel.lazy.places import used
+from trixel.lazy.places import eastward, used
 from trixel.lazy.tables import Dates
 from trixel.query import limits
+from trixel.query.area import POLE, TURN
 from trixel.query.frames import CYCLES, Reduction
 from trixel.query.limits import Coverage
 
 
-def recognised(
+def in_time(
     coverage: Coverage, frame: Reduction, stamps: Values, codes: Values, groups: int
 ) -> tuple[Reduction, str, Values, Values | None] | None:
     """The reduction by them, their dimension, the label of each group, and the edges of periods."""
@@ -49,3 +50,21 @@ def _groupings(
     parts = Dates(stamps, shape.calendar, is_noleap=shape.is_noleap).parts
     for cycle in CYCLES.values():
         yield replace(frame, time=cycle.dimension), cycle.dimension, parts[cycle.field], None
+
+
+def even_centres(name: str, microdegrees: Values, codes: Values, groups: int) -> tuple[range, Values] | None:
+    """The axis of a new grid whose cells are these groups of rows or columns, and the centre of each group."""
+    if groups < 2 or np.isnan(microdegrees).any() or not (is_in := (codes >= 0) & (codes < groups)).any():
+        return None
+    own, codes = microdegrees[is_in], codes[is_in].astype(int)
+    if name == "lon":
+        west = eastward(own[codes == codes[0]])[0]
+        own = west + (own - west) % TURN
+    if not (counts := np.bincount(codes, minlength=groups)).all():
+        return None
+    means = np.bincount(codes, own) / counts
+    start, step, ranks = round(means.min()), round(np.ptp(means) / (groups - 1)), means.argsort().argsort()
+    centres = range(start, start + step * groups, step or 1)
+    is_even = step > 2 and (abs(own - start - step * ranks[codes]) < step / 2 - 1).all()
+    fits = step * groups <= TURN if name == "lon" else -POLE <= start and start + step * (groups - 1) <= POLE
+    return (centres, start + step * ranks.astype(float)) if is_even and fits else None
