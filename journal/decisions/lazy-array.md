@@ -54,7 +54,7 @@ Groups are likewise checked against a job's own periods, cycles and new grids, a
 | expressions | xarray's answer | on the nodes | wrong |
 |---|---|---|---|
 | The 58 that the design was made for | 58 | 55 | 0 |
-| 84 others, written afterwards, at their first run | not run | 55 | 0 |
+| 84 others, written afterwards, at their first run | not run | 55 at most | 0 |
 | The same, once the kinds of gap were mended | | COVER | 0 |
 
 The three that fetch cells are a user's own function and two on a swath's rows. Gap filling counts as on the nodes only by the quadratic job, which is refused on large data.
