@@ -70,6 +70,6 @@ Matchups were had by `trixel: 20`, which merges whatever shares 10 metres: every
 1. Judge a table by the rows that pass. Today a rare match in a vast swath is refused for its driving cells.
 2. **A forecast against its truth is not on the nodes.** `truth.sel(time=fc.time + fc.lead)` fetches just those steps, within `max_cell_bytes`. A job needs a join whose time is shifted, by a constant or a loop variable.
 3. **A job cannot interpolate a partner.** Python fetches the cells round each point of a track instead. A `match: bilinear` would need a halo of one cell.
-4. A swath is not pinned when it is taken from the store. Two fetches for one expression in xarray may then see two versions. `store.at` avoids it.
+4. A swath is not pinned when it is taken from the store. The operands of one step are fetched at one snapshot, but a later step may see a later version. `store.at` avoids it.
 5. Narrow the excerpts of `ReadRows` to the wanted layers at their holders.
 6. `counts_once` has no test that spans two pages of a listing, which takes over 1,024 batches.

@@ -110,9 +110,11 @@ class _UnspelledError(Refused):
     pass
 
 
-def _unspelled(name: str, x: Any) -> Any:
+def _unspelled(name: str, snapshot: rows.OneSnapshot, x: Any) -> Any:
     """An operand, as xarray takes it."""
-    return x._fetched(name) if isinstance(x, Unshaped) else x._plain() if isinstance(x, GroupBy) else _bare(x)
+    if isinstance(x, Unshaped):
+        return type(x)(snapshot.of(x._job))._fetched(name)
+    return x._plain() if isinstance(x, GroupBy) else _bare(x)
 
 
 def _step(
@@ -142,7 +144,7 @@ def _step(
         raise refusal or bad_job(f"The nodes cannot compute {name} of these groups. Reduce them first.")
     try:
         with running.named(name):
-            plain_arguments, plain_options = mapped(partial(_unspelled, name), [arguments, options])
+            plain_arguments, plain_options = mapped(partial(_unspelled, name, rows.OneSnapshot()), [arguments, options])
             plain = in_xarray.taken(name, take, plain_arguments, plain_options, job)
     except (Refused, *in_xarray.ERRORS) as error:
         if job is not None:
@@ -173,6 +175,9 @@ def _method(name: str) -> Callable[..., Any]:
                 first, *others = options.items()
                 return self.assign(*arguments, **dict([first])).assign(**dict(others))
             arguments, options = mapped(lambda each: each(self) if callable(each) else each, [arguments, options])
+        if name == "where" and len(arguments) == 1 and options == {"drop": True}:
+            if _is_of_swath(self) and isinstance(arguments[0], UnshapedArray) and _is_of_swath(arguments[0]):
+                return rows.passing(self._job, arguments[0]._job, MAX_BYTES)
         if name in ("map", "apply") and isinstance(self, GroupBy) and arguments:
             function = arguments[0]
             arguments = (lambda each, *others, **more: _bare(function(_shaped(each), *others, **more)), *arguments[1:])
@@ -186,6 +191,10 @@ def _method(name: str) -> Callable[..., Any]:
         return _step(name, partial(_called, name), (self, *arguments), options, on_job)
 
     return method
+
+
+def _is_of_swath(x: Any) -> bool:
+    return isinstance(x, Unshaped) and spellings.is_of_stored_cells(x._job) and x._job._query.shape.is_swath
 
 
 def _called(name: str, x: Any, *arguments: Any, **options: Any) -> Any:

@@ -1,136 +1,171 @@
-"""The cells of a swath or of a curvilinear grid, for xarray to go on from."""
+"""The cells of a swath or of a curvilinear grid, for xarray to go on from.
 
+Stored variables are read as they are. Formulas and partners come from a job in which each cell is a group.
+"""
+
+import re
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
-import pandas as pd
 import xarray as xr
 
-from trixel import cells, times
+from trixel import cells
+from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray
-from trixel.catalog import PinnedCoverage
-from trixel.errors import Refused, bad_job
-from trixel.lazy.places import wrapped
-from trixel.lazy.tables import Dates
-from trixel.query import limits, logic
+from trixel.catalog import Catalog, Description, PinnedCoverage
+from trixel.cells import ROW
+from trixel.cells.axes import ATTRIBUTES, dates_of
+from trixel.cells.positions import degrees_east
+from trixel.errors import Refused
+from trixel.jobs import Submission
+from trixel.query import compiler, grouping, limits, logic
 from trixel.query.area import MICRO, TURN
-from trixel.query.expression import HOLDS, NULL, Call, Expression, Level, Number, Text, walk
-from trixel.query.frames import Cells, Stored, Variable
+from trixel.query.expression import Expression, Level, Number, all_levels, walk
+from trixel.query.formulas import unused
+from trixel.query.frames import MAP, Cells, Shape, Stored, Variable
+from trixel.query.model import Query
+from trixel.times import DAY
 
-_FUNCTIONS: dict[str, Any] = {job: getattr(np, name) for name, job in logic.UFUNCS.items()}
+_SIZE = re.compile(
+    r"The (?:result|cells|rows of \S+) would take ((?:about )?[\d,]+) bytes, and (?:max_bytes|the limit) is"
+)
 
 
 def fetched(job: Lazy[Any], lacking: str | None, max_bytes: int) -> xr.DataArray | xr.Dataset:
     """Unless the nodes are `lacking` an operation, the cells are themselves the answer."""
+    limit = job._catalog.max_cell_bytes if lacking else max_bytes
+    try:
+        is_plain = all(map(_is_stored, job._query.entries.values()))
+        return _like(job, _stored(job, limit) if is_plain else _computed(job, job._query, limit))
+    except Refused as error:
+        if not lacking or not (size := _SIZE.match(error.message)):
+            raise
+        raise Refused(
+            error.code,
+            f"The nodes cannot compute {lacking} here, so {size[1]} bytes of cells would be fetched for xarray,"
+            f" and max_cell_bytes is {limit:,}."
+            " Select fewer cells, reduce them first, or give tx.connect a larger max_cell_bytes.",
+        ) from None
+
+
+class OneSnapshot:
+    """Operands that are fetched one by one are then paired by position, so they must be of the same version."""
+
+    def __init__(self) -> None:
+        self._pinned: dict[Catalog, Catalog] = {}
+
+    def of(self, job: Lazy[Any]) -> Lazy[Any]:
+        frame, catalog = job._query.frame, job._catalog
+        if not (isinstance(frame, Cells) and isinstance(frame.source, Stored)):
+            return job
+        if catalog not in self._pinned:
+            (coverage := PinnedCoverage(catalog)).described(frame.source)
+            self._pinned[catalog] = coverage.catalog
+        return type(job)(self._pinned[catalog], job._query)
+
+
+def passing(job: Lazy[Any], condition: Lazy[Any], max_bytes: int) -> xr.DataArray | xr.Dataset:
+    """xarray's `where(condition, drop=True)` of a swath. The rows that fail stay on the nodes."""
+    query, of_condition = job._operands(job, condition)
+    (test,) = map(logic.truth, of_condition.entries.values())
+    name = unused("passes", query.entries)
+    found = _computed(job, replace(query, entries={**query.entries, name: test}), max_bytes, test)
+    return _like(job, found.drop_vars(name).where(found[name], drop=True))
+
+
+def _like(job: Lazy[Any], found: xr.Dataset) -> xr.DataArray | xr.Dataset:
+    if not isinstance(job, QueryArray):
+        return found
+    if not any(isinstance(each, Variable) for each in walk(*job._query.entries.values())):
+        for name in {"time", *MAP} & {*found.coords}:
+            if found[name].dtype == found[job.name].dtype and found[name].variable.equals(found[job.name].variable):
+                return found[name]
+    return found[job.name].assign_attrs({key: found.attrs[key] for key in ("snapshot", "job") if key in found.attrs})
+
+
+def _is_stored(entry: Expression) -> bool:
+    if isinstance(entry, Variable):
+        return not entry.join and all(isinstance(pick, Level | Number) for pick in entry.arguments)
+    return False
+
+
+def _stored(job: Lazy[Any], limit: int) -> xr.Dataset:
     query, coverage = job._query, PinnedCoverage(job._catalog)
     frame = query.frame
     assert isinstance(frame, Cells) and isinstance(frame.source, Stored)
-    variables = [each for each in walk(*query.entries.values()) if isinstance(each, Variable)]
-    if any(each.join for each in variables):
-        raise bad_job(
-            "These values are not reduced, and matches with a swath or a curvilinear grid stay on the nodes."
-            " Reduce them, as in x.groupby(tx.degrees(1)).mean()."
-        )
-    description, names = coverage.described(frame.source, wants_steps=True), {str(each.content) for each in variables}
-    if not all(isinstance(each, Variable) for each in query.entries.values()):
-        lacking = lacking or "unreduced values"
-    limit = job._catalog.max_cell_bytes if lacking else max_bytes
-    span = limits.range_of(frame, coverage) if query.shape.has_time else None
+    entries = {name: each for name, each in query.entries.items() if isinstance(each, Variable)}
+    description = coverage.described(frame.source, wants_steps=True)
+    names = {str(each.content) for each in entries.values()}
+    span = limits.range_of(frame, coverage, names) if query.shape.has_time else None
     box = limits.box_of(frame.source, frame.area, coverage)
-    try:
-        if query.shape.is_swath:
-            edges = [round(each * MICRO) for each in box.region(None).values()]
-            window = cells.window_of(span, edges) if span else cells.window_of(region=edges)
-            data = cells.rows(coverage.catalog, description, names, window, limit)
-        else:
-            data = cells.lazy(coverage.catalog, description.name, description)[sorted(names)]
-            data = data.isel(time=slice(*description.steps(names).searchsorted(span))) if span else data
-            if data.nbytes > limit:
-                raise Refused(
-                    "LIMIT_EXCEEDED", f"The cells would take {data.nbytes:,} bytes, and the limit is {limit:,}."
-                )
-            north, east = ((data.load()[each] * MICRO).round() for each in ("lat", "lon"))
-            data = data.where(
-                (box.south <= north) & (north <= box.north) & ((east - box.arc.west) % TURN <= box.arc.width)
-            )
-            data = data.squeeze([name for name in query.dropped() if data.sizes.get(name) == 1])
-    except Refused as error:
-        if not lacking or error.code != "LIMIT_EXCEEDED":
-            raise
-        remedy = "Select fewer cells, reduce them first, or give tx.connect a larger max_cell_bytes."
-        raise Refused(
-            error.code, f"The nodes cannot compute {lacking} here. {error.message.partition('. ')[0]}. {remedy}"
-        ) from None
-    found = {name: _of_entry(entry, data, query.shape) for name, entry in query.entries.items()}
-    if isinstance(job, QueryArray) and job._is_time():
-        return data["time"]
-    for name in ("lat", "lon") if isinstance(job, QueryArray) and not variables else ():
-        if found[job.name].variable.equals(data[name].variable):
-            return data[name]
-    result = xr.Dataset(found, data.coords, data.attrs | {"snapshot": coverage.catalog.version})
-    return result[job.name].assign_attrs(snapshot=coverage.catalog.version) if isinstance(job, QueryArray) else result
+    if query.shape.is_swath:
+        edges = [round(each * MICRO) for each in box.region(None).values()]
+        window = cells.window_of(span, edges) if span else cells.window_of(region=edges)
+        data = cells.rows(coverage.catalog, description, names, window, limit)
+    else:
+        data = cells.lazy(coverage.catalog, description.name, description)
+        data = data.isel(time=slice(*description.steps(names).searchsorted(span))) if span else data
+    picked = {name: _picked(data[each.content], each, description) for name, each in entries.items()}
+    found = xr.Dataset(picked, attrs=data.attrs | {"snapshot": coverage.catalog.version})
+    if query.shape.is_swath:
+        return found
+    if found.nbytes > limit:
+        raise Refused("LIMIT_EXCEEDED", f"The cells would take {found.nbytes:,} bytes, and the limit is {limit:,}.")
+    north, east = ((found.load()[each] * MICRO).round() for each in MAP)
+    is_inside = (box.south <= north) & (north <= box.north) & ((east - box.arc.west) % TURN <= box.arc.width)
+    found = found if is_inside.all() else found.where(is_inside)
+    return found.squeeze([name for name in query.dropped() if found.sizes.get(name) == 1])
 
 
-def _of_entry(entry: Expression, data: xr.Dataset, shape: Any) -> xr.DataArray:
-    def value(node: Expression) -> Any:
-        match node:
-            case Number():
-                return xr.DataArray(node.value)
-            case Variable():
-                array = data[node.content]
-                for name, pick in zip(node.dimensions, node.arguments, strict=True):
-                    (level,) = (each for each in levels[str(node.content)] if each == name)
-                    array = array.isel({level: _positions(array[level], pick)}, drop=True)
-                return array
-            case Text(text="lat"):
-                return data.lat
-            case Text(text="lon"):
-                return data.lon.copy(data=wrapped((data.lon.values * MICRO).round()) / MICRO)
-            case Text(text=text) if text.startswith("date("):
-                return xr.DataArray(times.period_of(text[6:-2], shape.calendar)[0] / times.DAY)
-            case Text(text="time"):
-                return data.time.copy(data=times.millis_of(data.time) / times.DAY)
-            case Text(text=text) if node != NULL:
-                parts = Dates(times.millis_of(data.time), shape.calendar, is_noleap=shape.is_noleap).parts
-                return data.time.copy(data=parts[text]) if text in parts else getattr(data.time.dt, text)
-            case Call():
-                return _applied(node.function, *map(value, node.arguments))
-        return xr.DataArray(np.nan)
-
-    levels = {name: each.dims for name, each in data.data_vars.items()}
-    with np.errstate(all="ignore"):
-        result: xr.DataArray = value(entry)
-    return result.astype(bool) if logic.is_boolean(entry) else result
+def _picked(array: xr.DataArray, entry: Variable, description: Description) -> xr.DataArray:
+    levels = all_levels(description.query().entries[str(entry.content)]).values()
+    further = [name for name in array.dims if name not in ("time", ROW, "y", "x")]
+    places: dict[Any, Any] = {}
+    for name, stored, pick in zip(further, levels, entry.arguments, strict=True):
+        if isinstance(pick, Number):
+            places[name] = stored.values.index(pick.value)  # type: ignore[arg-type]
+        elif isinstance(pick, Level) and pick != stored:
+            places[name] = [stored.values.index(each) for each in pick.values_in(stored) or ()]  # type: ignore[arg-type]
+    return array.isel(places, drop=True)
 
 
-def _positions(labels: xr.DataArray, pick: Expression) -> Any:
-    if (
-        isinstance(pick, Level)
-        and len(pick.values) == labels.size
-        and (labels.dtype.kind not in "fiu" or (labels == list(pick.values)).all())
-    ):
-        return slice(None)
-    if labels.dtype.kind in "fiu" and isinstance(pick, Level | Number):
-        found = labels.to_index().get_indexer(pd.Index(pick.values if isinstance(pick, Level) else [pick.value]))
-        return found if isinstance(pick, Level) else found[0]
-    raise bad_job(f"Fetch these cells first, with store.rows or store.cells, and then select along '{labels.name}'.")
+def _computed(job: Lazy[Any], query: Query, limit: int, only_where: Expression | None = None) -> xr.Dataset:
+    shape = query.shape
+    if shape.is_swath:
+        # These names hide nothing, and what a variable is called comes back below.
+        own = {f"v{number}": each for number, each in enumerate(query.entries.values())}
+        reduction = grouping.as_table(replace(query, entries=own), only_where)
+    else:
+        reduction = grouping.in_own_dimensions(query)
+    result = Submission(job._catalog, reduction).compute(max(1, limit))
+    if shape.is_swath:
+        result = result.drop_vars("cell").rename_dims(cell=ROW)
+        # A condition on levels gives them those too.
+        places = {
+            name: result[name].max([each for each in result[name].dims if each != ROW]) for name in ("time", *MAP)
+        }
+        result = result.drop_vars(places).assign_coords({name: each.variable for name, each in places.items()})
+        result = result.assign_coords(time=_as_dates(result.time.variable, shape)).transpose(ROW, ...)
+    else:
+        result = result.drop_vars([name for name in result.coords if name not in ("time", *MAP, *query.levels())])
+    if "lon" in result.coords:
+        east = degrees_east(np.rint(result.lon.fillna(0).values * MICRO), shape.first_longitude)
+        result = result.assign_coords(lon=result.lon.variable.copy(data=east).where(result.lon.variable.notnull()))
+        for name, attributes in ATTRIBUTES.items():
+            result[name].attrs = dict(attributes)
+    stated, found = views.variable_attributes(job._catalog, query), {}
+    for (name, entry), key in zip(query.entries.items(), compiler.named_entries(reduction), strict=False):
+        values = result[key].variable
+        if QueryArray(job._catalog, replace(query, entries={name: entry}))._is_time():
+            values = _as_dates(values, shape)
+        elif logic.is_boolean(entry):
+            values = values.fillna(0).astype(bool)
+        found[name] = xr.Variable(values.dims, values.data, stated[name])
+    kept = {name: each for name, each in result.coords.items() if name not in found}
+    return xr.Dataset(found, kept, result.attrs)
 
 
-def _applied(function: str, *x: Any) -> Any:
-    """As in a job, where most things of a missing value are missing."""
-    if function == "if":
-        return xr.where(x[0] != 0, x[1], x[2]).where(x[0].notnull())
-    if function == HOLDS:
-        return x[0].fillna(0)
-    if function == "missing":
-        return 1.0 * x[0].isnull()
-    if function == "bits":
-        return (np.floor(x[0] / 2 ** x[1]) % 2 ** x[2]).where(x[0] % 1 == 0)
-    result = 1.0 * _FUNCTIONS[function](*x)
-    is_known = x[0].notnull() & x[-1].notnull()
-    if function in ("and", "or"):
-        deciding = function == "or"
-        is_known = (
-            is_known | (x[0].notnull() & ((x[0] != 0) == deciding)) | (x[1].notnull() & ((x[1] != 0) == deciding))
-        )
-    return result.where(is_known & np.isfinite(result))
+def _as_dates(days: xr.Variable, shape: Shape) -> xr.Variable:
+    dates = xr.Variable(days.dims, dates_of(np.rint(days.fillna(0).values * DAY).astype(np.int64), shape))
+    return dates.where(days.notnull()) if days.isnull().any() else dates

@@ -16,6 +16,7 @@ from trixel.query.frames import (
     TWIN_SUFFIX,
     Cells,
     Degrees,
+    EachCell,
     Grid,
     Reduction,
     SavedPeriods,
@@ -256,6 +257,8 @@ class _Compiler:
                 return {"degrees": plain(size / MICRO)}
             case Trixels(level=level):
                 return {"trixel": level}
+            case EachCell():
+                return {"cells": "each"}
             case Grid(source=source):
                 return {"grid": self._source_name(source)}
             case Regions(text=text):

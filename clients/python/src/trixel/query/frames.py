@@ -200,6 +200,11 @@ class Trixels:
 
 
 @dataclass(frozen=True)
+class EachCell:
+    """Of a swath."""
+
+
+@dataclass(frozen=True)
 class Grid:
     source: Source
     area: Area = Area()
@@ -218,7 +223,7 @@ class Classes:
         return Level(self.name, self.members[:-1] if self.kind == "bins" else self.members)
 
 
-Space: TypeAlias = Degrees | Trixels | Grid | Regions
+Space: TypeAlias = Degrees | Trixels | EachCell | Grid | Regions
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,8 @@ from types import EllipsisType
 from typing import TypeAlias
 
 from trixel.errors import bad_job
-from trixel.query.expression import OR_ZERO, Aggregate, Call, Expression, Text, all_levels, call, rewrite
+from trixel.query import logic
+from trixel.query.expression import NULL, OR_ZERO, Aggregate, Call, Expression, Text, all_levels, call, rewrite
 from trixel.query.frames import (
     MAP,
     NOLEAP_DAYS,
@@ -15,6 +16,7 @@ from trixel.query.frames import (
     Classes,
     Cycle,
     Degrees,
+    EachCell,
     Grid,
     Reduction,
     Space,
@@ -132,6 +134,8 @@ def as_reduction(query: Query) -> Query:
     """Values on the cells of a stage were reduced already, so each of them may be a group of its own."""
     if not isinstance(query.frame, Cells):
         return query
+    if query.shape.is_swath:
+        return as_table(query)
     if not isinstance(query.frame.source, Stage):
         raise bad_job(
             "These values are not reduced, and cells stay on the nodes. Reduce them, as in x.mean('time')."
@@ -145,3 +149,13 @@ def in_own_dimensions(query: Query) -> Query:
     assert isinstance(query.frame, Cells)
     entries = query.map(lambda entry: Aggregate((entry,), "max")).entries
     return reduced(pooling_of(query.frame, [replace(query, pooling=None)], None, query.lacking()), entries)
+
+
+def as_table(query: Query, only_where: Expression | None = None) -> Query:
+    """A swath's values as a reduction with a row for each cell, and after them its `time`, `lat` and `lon`."""
+    assert isinstance(query.frame, Cells)
+    entries = dict(query.entries) | {name: Text(name) for name in ("time", *MAP) if name not in query.entries}
+    if only_where is not None:
+        entries = {name: logic.where(each, only_where, NULL) for name, each in entries.items()}
+    pooling = Pooling(Reduction(query.frame, space=EachCell()), frozenset({"time", *MAP}))
+    return reduced(pooling, {name: Aggregate((each,), "max") for name, each in entries.items()})
