@@ -211,6 +211,11 @@ class Trixels:
 
 
 @dataclass(frozen=True)
+class EachCell:
+    """Of a swath."""
+
+
+@dataclass(frozen=True)
 class Grid:
     source: Source
     area: Area = Area()
@@ -229,7 +234,7 @@ class Classes:
         return Level(self.name, self.members[:-1] if self.kind == "bins" else self.members)
 
 
-Space: TypeAlias = NewGrid | Degrees | Trixels | Grid | Regions
+Space: TypeAlias = NewGrid | Degrees | Trixels | EachCell | Grid | Regions
 
 
 @dataclass(frozen=True)
