@@ -62,7 +62,7 @@ Matchups were had by `trixel: 20`, which merges whatever shares 10 metres: every
 
 - Every node must number the granules alike, even across a compaction. They are listed by their own times, which compaction copies, and sorted by name. An order by time would have depended on the job's range.
 - A partial leaves out groups without values, so a row of missing entries vanished. The reference found that. Such a job now has a hidden `count(1)`.
-- **It is slow for large tables.** TABLE
+- **It is slow for large tables.**
   There is one chunk, on `PlainScanner`, which is halved until it fits. Chunks from the granules' sizes would run in parallel, but those sizes must then be the same at every node.
 
 ## What to do next
