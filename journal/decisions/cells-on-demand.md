@@ -1,6 +1,7 @@
 # Cells on demand: holders pick, and the coordinator sends a dense slab
 
-This is lane A of [the xarray track](xarray-track.md). [The manual](../../docs/python-cells.md) says what it does, and has the current figures.
+This is lane A of [the xarray track](xarray-track.md). [The manual](../../docs/python-cells.md) says what it does, and has figures.
+Those are of the first form of the slab (commit 63e4c9cc), and should be taken again on a quiet machine.
 
 ## The problem
 
@@ -62,7 +63,8 @@ Matchups were had by `trixel: 20`, which merges whatever shares 10 metres: every
 
 - Every node must number the granules alike, even across a compaction. They are listed by their own times, which compaction copies, and sorted by name. An order by time would have depended on the job's range.
 - A partial leaves out groups without values, so a row of missing entries vanished. The reference found that. Such a job now has a hidden `count(1)`.
-- **It is slow for large tables.** TABLE
+- **It is slow for large tables.** Under that load, 5 million rows with a partner took 30 s, where `store.rows` took 2.9 s, and the 6,722 rows that passed a test 0.5 s.
+  The client took 23 s of processor time and the node 16. The client's `numpy.unique` was suspected and replaced by a sort, but that has not been timed.
   There is one chunk, on `PlainScanner`, which is halved until it fits. Chunks from the granules' sizes would run in parallel, but those sizes must then be the same at every node.
 
 ## What to do next
