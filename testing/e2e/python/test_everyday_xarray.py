@@ -188,7 +188,7 @@ def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_co
 
 ON_NODES = [
     "(d.pr - d.v.isel(lev=0)).weighted(np.cos(np.deg2rad(d.lat))).mean(['lat', 'lon'])",
-    "d.pr.rolling(time=3).sum().resample(time='W').max()",
+    "d.pr.rolling(time=3).sum().resample(time='7D').max()",
     "d.pr.coarsen(lat=2, lon=2).mean().max('time')",
     "d.pr.isel(lat=slice(1, None)).coarsen(lon=3, boundary='trim').sum()",
     "d.pr.sel(lat=points(41, 54), lon=points(9, -21), method='nearest').mean('time')",

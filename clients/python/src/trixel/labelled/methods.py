@@ -87,7 +87,9 @@ def as_numbers(labels: Any, origin: Any = None) -> Any:
     """As xarray has them for interpolating and fitting: dates are nanoseconds, since 1970 or another origin."""
     labels = np.asarray(labels)
     if labels.dtype.kind == "O" and hasattr(first := labels.flat[0], "calendar"):
-        labels = (labels - (origin or first.replace(1970, 1, 1, 0, 0, 0, 0))).astype("timedelta64[us]")
+        labels = (
+            labels - (origin or first.replace(year=1970, month=1, day=1, hour=0, minute=0, second=0, microsecond=0))
+        ).astype("timedelta64[us]")
     elif labels.dtype.kind == "M":
         labels = labels - (np.datetime64("1970") if origin is None else origin)
     return labels / np.timedelta64(1, "ns") if labels.dtype.kind == "m" else labels.astype(float)

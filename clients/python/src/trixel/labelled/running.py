@@ -19,10 +19,10 @@ from trixel.lazy import evaluation, graph, plans, tables
 from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, View
 from trixel.lazy.lowering import LackingError, Lowering
-from trixel.lazy.places import GRID, Placed, wrapped
+from trixel.lazy.places import GRID, Placed, used, wrapped
 from trixel.query.area import MICRO
 from trixel.query.compiler import named_entries
-from trixel.query.expression import NULL, Expression, Level, Number, call, rewrite
+from trixel.query.expression import NULL, Expression, Level, Number, Text, call, rewrite
 from trixel.query.frames import CYCLES, Classes, Reduction, public_name
 from trixel.query.model import Query
 
@@ -129,6 +129,10 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
         dim = along[name] = str(array.dims[axes[0]]) if len(axes) == 1 else public_name(name)
         if len(axes) > 1 or dim not in array.coords and dim not in array.dims:
             is_same = False
+        elif (name, dim, frame.time) == ("time", "year", "year"):
+            years = [times.date_of(int(each), frame.shape.calendar).year for each in used(labels)]
+            frame, classes[dim] = replace(frame, time=None), Classes(dim, Text("year"), "values", tuple(years))
+            is_same = np.array_equal(array[dim].values, years)
         elif name in placed.domain:
             own = array[dim].values
             is_same = dim == name and labels.size == len(placed.domain[name])

@@ -345,9 +345,9 @@ class _Job:
             # A new grid has its own extent, so the masks below pick the cells.
             cells, space = replace(self._cells, area=Area()), []
             frame = replace(frame, cells=cells, space=NewGrid(rows, columns), keep=None)
-            for name, (own, centres, each) in gridded.items():
+            for name, (place, centres, each) in gridded.items():
                 as_labels = wrapped if name == "lon" else np.asarray
-                labels[name], self._domain[name] = along(as_labels(each), own, ndim), driver.placed.domain[name]
+                labels[name], self._domain[name] = along(as_labels(each), place, ndim), driver.placed.domain[name]
                 placed.domain[name] = as_labels(np.array(centres, float))
 
         # Steps that are kept but not wanted are left empty too, since a window of this stage would take them in.
