@@ -81,6 +81,7 @@ The chains of `testing/e2e/python/test_as_in_xarray.py` found the first two. `TR
 - The nodes have no infinities, so `np.log(x).mean()` skips zeros there, and not where numpy finishes.
 - Means that are stamped at their end go by their period in a job's own spellings, on purpose. After any other step they go by their stamp, as in xarray.
 - `sel(lon=slice(-30, 30))` on labels from 0 wraps, and a slice of latitudes may run against its axis. xarray gives a part, or nothing. After a step that no job spells, they are xarray's.
+- `resample(time="MS").mean("lon")` pools time too, as programs for 0.3.0 expect. xarray would not group at all.
 - Datasets from before 0.4.0, saved results, and a swath whose first file lay in the east, do not know their labels of longitude.
 - Files, saves and `store.job(id)` have whole cycles, longitudes from -180 and standard dates.
 

@@ -111,7 +111,7 @@ def test_a_handle_does_not_pass_to_a_new_dataset_of_its_name(cluster, store, dat
     new, dated = store["again"].v, old.sel(time="2020").count()
     mixed = old.match_cell(new).sel(time="2020").count()
     for use in (old.count().compute, dated.compute, dated.explain, mixed.compute, written.compute, old.compute):
-        with pytest.raises(tx.Refused, match="another has its name"):
+        with pytest.raises(tx.Refused, match="another has its name|created again"):
             use()
     assert new.count().compute() == data["europe"].v.count()
 

@@ -475,6 +475,8 @@ class GroupBy(_Operators):
         except (Refused, TypeError, AttributeError) as error:
             refusal = error if isinstance(error, Refused) else None
         try:
+            if job is not None:
+                arguments, options = groups.pooling_keys(self._grouped, name, arguments, options)
             with running.named(self._operation(name)):
                 plain = in_xarray.reduced(_bare(self._values), self._grouped, self._plain, name, arguments, options)
         except in_xarray.ERRORS as error:

@@ -111,6 +111,15 @@ def _cells_in(groupings: list[Grouping]) -> xr.Variable:
     return counts
 
 
+def pooling_keys(groups: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> tuple[Any, Any]:
+    """In a job's own spelling, `dim` is pooled besides the time that the keys replace. xarray's would not group."""
+    options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
+    if (dim := options.get("dim")) is not None and dim is not ...:
+        grouped = [each for grouping in of_xarray(groups) for each in grouping.codes.dims]
+        options["dim"] = list(dict.fromkeys([*grouped, *([dim] if isinstance(dim, str) else dim)]))
+    return (), options
+
+
 def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
     if name in ("first", "last") and (arguments or any(each.labels.size >= each.codes.size for each in groupings)):
         return NotImplemented
