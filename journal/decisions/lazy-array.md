@@ -55,11 +55,11 @@ Groups are likewise checked against a job's own periods, cycles and new grids, a
 |---|---|---|---|
 | The 58 that the design was made for | 58 | 55 | 0 |
 | 84 others, written afterwards, at their first run | not run | 55 at most | 0 |
-| The same, once the kinds of gap were mended | | COVER | 0 |
+| The same, once the kinds of gap were mended | not run | 78 | 0 |
 
 The three that fetch cells are a user's own function and two on a swath's rows. Gap filling counts as on the nodes only by the quadratic job, which is refused on large data.
 xclim's heat waves, TX90p, SPI, growing degree days, dry days and Rx5day give the same as on files. Four run without a cell, and TX90p's percentiles fetch them.
 
 ## Speed
 
-SPEED
+Not yet measured.
