@@ -33,7 +33,7 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 | [A timer with a budget, and an allowance for each attempt](no-tally-on-the-path.md) | Merged. `FinalTally` stays, for resumed and striped jobs and those that have crossed. |
 | [One table of health](site-health.md), and a stopping node's hand-over | Merged. Four of the six judges stay, since they answer other questions. It has not run on many machines. |
 | [Combiners](combiners.md), for a long job of one chunk | Merged. No end-to-end test reaches their threshold, but the simulation combines about 500 slices. |
-| One way to hedge a chunk | **Not merged.** It is the commit "Hedge a chunk in one way, whether its merger is late, down or gets nowhere". |
+| One way to hedge a chunk, in place of two; and a joining node is asked last | **Not merged.** They are the commits "Hedge a chunk in one way, whether its merger is late, down or gets nowhere", "Let the hedge of a shared chunk use any holder" and "Ask a node last that answers before it has joined". Their unit tests and 30 schedules of the simulation pass. No end-to-end test, static check or benchmark has run on them. Such a hedge stays at the coordinator's site, so a slow merger at the only site with all tiles is no longer hedged. |
 | The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | Merged. |
 | [The argument for quorum reads](quorum-reads.md) | Written, and not checked. |
 | All else | Not begun. |
@@ -62,7 +62,7 @@ The two owners share no file within a step. Anything that changes a message's me
 | step | files | done when |
 |---|---|---|
 | 1. Take the figures on 3 x 8, on a quiet machine. | | Every phase above has three runs of each release, in turn. The `mix` and `triple` phases lose nothing to the timer. |
-| 2. Ask a node last from its start until it has joined. A ping's answer says so already, so this needs no notice, and no handshakes from a cold node. | `GrpcNetwork.ping`, `SiteHealth` | `restarted` gives 0.5 s. |
+| 2. Measure and merge the commit that asks a joining node last. A ping's answer says so already, so it needs no notice, and no handshakes from a cold node. | `GrpcNetwork.ping`, `SiteHealth` | `restarted` gives 0.5 s. |
 | 3. Merge the one way to hedge a chunk. | `ChunkAttempts` | `test_lost_routes.py`, `test_killed_owner.py`, `test_bytes_between_sites.py` and `test_timeouts.py` pass. |
 | 4. One chooser of sites. A combiner that declines when busy needs no ping, and a merger could do the same. That would replace the pings of `SiteOffload` and `ChunkSlots`. | those, `MultiSiteScanPolicy`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
 | 5. When all are cold, large jobs wait. It was not begun: only machines with one real core show the compilers competing with scans. | `JobQueue`, `WarmUp` | The second minute after a restart of 180 machines gives 2 s. |
