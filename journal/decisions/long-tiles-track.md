@@ -3,8 +3,8 @@
 One tile size, level 2 by 4 days, does not suit long, coarse series. A century of monthly 2° fields makes 169,000 pieces of half a kilobyte, which take four times their compressed files.
 Its anomalies take 24 s, where xarray takes 0.7. With a whole federation on larger tiles, the same code took 0.83 of the files and 1.1 s. The aim is to give each dataset a size of its own.
 
-The track's folders are `core/model` (`tile`), the catalog's `placement` and `state`, and the node's `ingest`, `maintenance`, `data` and `query`. **No product code exists yet.**
-The prototype is `prototypes/long-tiles` at commit 160efc06, in git history only.
+The track's folders are `core/model` (`tile`), the catalog's `placement` and `state`, and the node's `ingest`, `maintenance`, `data` and `query`.
+**The three sizes are built.** [Their page](long-tiles.md) says how, where that left this plan, and what real nodes measured. This note keeps the prototype's measurements (`prototypes/long-tiles` at commit 160efc06), and ends with what is left.
 
 ## Decisions
 
@@ -80,62 +80,15 @@ The rule: take 1,024 days if steps are over four days apart, and otherwise 64. I
 Swaths, and hourly or unknown steps, keep the base. So all coarse daily and 6-hourly series share holders, and so do all monthly ones. The threshold is reasoned, not tuned.
 **Regional daily series were measured only at 1,024 days** (0.82 of their files); measure them at 64. Measure annual steps too.
 
-## One mechanism
+## What is left
 
-Today's code for placed timeless tiles is most of it. A timeless tile is one more size, whose period is all time.
-
-- `TileInputLoader.fromTimeless` already takes from each leaf in reach what that owns. Make it do so for any dataset, by that dataset's tiles and buckets. If one piece contains the scanned tile and its halo covers the reach, take that piece uncut, and drop the patches out of reach. A gathered partner needs no halo and no supplement.
-- `SiteReads.mayRead` becomes "this node does not hold it, and the job mixes sizes or the tile is placed". `SitePieces.keep` must put all such pages on disk; now it keeps only timeless ones. Its budget stays. Its `doubt` clears the whole disk cache, which will then cost more.
-- `HeavyPartners` becomes the one choice of the tiling to scan by, from the bytes above.
-- Gathering opens 256 base pieces or more, each by a call of its own today. `ReadPages` must take many keys. Bound a scan's heap by gathering a few buckets at a time, which the prototype does not.
-- **A trap:** `baseOf` is to tell a tile's size from its period's length. But `HeavyPartners.partsOf` and `TileInputLoader.endingAtStart` make tiles with shortened periods, which would pass for base tiles. Such a part must carry the stored tile that it came from.
-
-## The agreement with the row engine
-
-It is in [that track's note](row-engine-track.md), and nothing here departs from it. Sizes are chosen for pieces and placement alone. A long tile's steps go in even runs of up to 32, the same for all patches, also after compaction.
-Cuts go through `PieceSplitter` and `Layer`; decision 3 makes them rare, which helps, since format 5 must encode again to cut. Fewer bytes are asked for by a flag to the writer. Today that is a property of the whole JVM, `trixel.differences`.
-That track owns `core/piece` and the node's compaction, so ask it for the flag and the runs.
-
-## The files that must take a dataset's tiling
-
-This list comes from searching for `tiling`, `baseOf` and `bucketMillis`; not every file was read. **Delete `TileMap.tiling()`, `Federation.tiling()` and `JobPlan.tiling()` first,** so that the compiler finds each use.
-Give back three things with different names: `TileSizes.baseOf(tile)`, which needs no dataset; `TileSizes.of(dataset)`; and the tiling that a job scans by.
-
-| needs | files |
-|---|---|
-| Only the size of a tile in hand | Catalog: `TileMap`, `SplitIndex`, `TileMapCommands`, `CompactionRegistry`, `LoadedBatch`. Node: `StrayPieces`, `PieceSweeper`, `CompactedPieceBuilder`, `ChildPlacement`, `SplitLimits`, `SplitEstimator`, `SplitProposer`, `TileLoadReporter`, `TileMapService`. |
-| The dataset's, to write or check | Core: `IngestPipeline`, `PieceCutter`, `SwathCutter`, `HaloRule`, `HaloCost`, `PieceVerifier`, `TimeCheck`, `OwnedTimes`, `IngestUnit.Step.isLong`. Catalog: `ManifestCheck`, `BatchSearches`, `BucketStatisticsRecord`. Node: `BatchVerifier`, `BulkIngestService`, `StreamingIngestService`, `IngestServices`, `LeafParcels`. Clients: `DatasetLayout`, `IngestFiles`, and Python's `bulk_upload.py`, by `bucket_millis` in `datasets.proto` and `ingest.proto`. |
-| The dataset's, to derive or repair | `PieceSplitter`, `PatchCutter`, `HaloSupplements`, `HaloExchange`, `ExactHalos`, `HaloWidening`, `ExpectedPieces`, `NeedlessLosses`, `PieceFetcher`, `CompactionBacklog`, `ExcerptExchange`. |
-| The scan's | `Job.chunks`, `Grouping`, `ChunkList`, `JobPlanner`, `RunningOrder`, `RemoteScans`, `SiteAffinity`, `StageTiles`, `StageChunksRead`, `StagePages`. |
-| **Both, so read each line** | `JobPlan`, `TileInputLoader`, `HeavyPartners`, `TrixelSummaryService`, `OneSitePolicy`, `CostEstimate`, `CrossSiteEstimator`. |
-
-The configuration (`NodeConfig`, `ClusterSpec`, `CatalogNodeContext`, `MemberRegistry`, `AdminServices`) keeps the base size. It may be other than the default, so define the long sizes as multiples of it.
-
-## The eight races, as schedules
-
-Add `scenario/MixedSizes.java` to `testing/simulation`, after the pattern of `TimelessSplits`, and aim with `Ambush`. Every schedule has a long dataset L, a base dataset B and a placed mask,
-on a bucket **where both sizes start together** and on one where they do not. The oracles are the usual ones: exact answers, `DiskAudit`, and `Wiretap` for cells on links.
-Each row names a fault to plant, which the schedule must catch before it is trusted. None has been run.
-
-| race | schedule | must hold | plant |
-|---|---|---|---|
-| 1. Sweeping | Back the catalog up. Move L's slot, or split its tile. Restore the catalog, wipe the holders that its old map names, and sweep. Again with L compacted between, so that the heir's footprint decides. | The last copy stays, is listed as hinted, and is repaired from. | Base-size `baseOf` in `StrayPieces.listAsHinted`, which then says `ENOUGH`; and in `PieceSweeper`'s heir. |
-| 2. A split or move in a scan | B joins L. Hold the second `ReadPages`, switch a split of L's tile, sweep the parent, and let go. Then the other way round, and with a move. | No partner is seen twice or missed. The tile is done again or finishes on one map. | Today's `SiteReads.map()`, which gives the newest map at each call. Fix one map in its constructor. |
-| 3. Compaction between reads | Feed L by days. Keep pages of a join, compact, and have the two holders build different bytes. Kill the first between two reads. Repeat at the old snapshot. | The same bits. No page of one copy is used with another's. | Drop `copy::equals` in `SitePieces.fetch`. |
-| 4. Two sizes start together | Load and split L's tile and B's first bucket in one round, with a leader's death between proposal and switch. Restart from a checkpoint. | Each split touches one size. Reported bytes add up to the disks'. Every node has the same map. | Key by the period's start, as `ChildPlacement`, `SplitProposer`, `TileLoadReporter` and `bucket_bytes` in `map.proto` do. `SplitIndex.all` also sorts by the start alone. |
-| 5. Sizes survive at different sites | Lose site A, both of L's holders at B, and, beyond the promise, both of B's holders at C. Then with four sites, where the two slots share only two. Heal one node. | Within the promise, the job finishes. Beyond it, it waits or fails clearly. No cell crosses a link. | Let `SitePieces.sources` take any site. |
-| 6. A halo widens | Widen L's halo in a `nearest` join from B. Kill the gatherer, and split a neighbour. Swap L and B. | Each partner once. A supplement's key has the partner's tile. | Key the supplement by the scanned tile. |
-| 7. Made again at another size | Hold an ingest's commit. Drop its dataset, and create the name at another size. Let go. Do so for bulk ingests and saves too, and for `dataset restore`. | It is refused whole, and its pieces are swept. | Skip the size in `ManifestCheck`. |
-| 8. An older node | Before the upgrade is final, create a coarse dataset, and pin a size. Finalize with a node cut off, and load L. That node returns, from an old disk too, and sweeps. An older client ingests into L. | Before: base size, and the pin is refused. After: nothing of L is released, and the client's pieces are right or refused. | Leave the size out of the format gate. |
-
-## The next parts
-
-First land, alone and with every dataset still at the base size: `TileSizes`, the field in `Dataset` and its messages behind a format that is still open, and the three new accessors. Then three can work apart.
-
-| lane | owns | in order |
-|---|---|---|
-| **A: placement** | The catalog's `placement` and `state`; the node's `maintenance`, but for compaction; `testing/simulation` | 1. `MixedSizes`, with race 1. 2. The map, sweeping and repair. 3. Splits, with race 4. 4. The other races, as B and C land. |
-| **B: loading** | `core/ingest`, the node's `ingest` and `admin`, both clients, `docs/datasets.md` | 1. The option that pins a size, and `dataset show`. 2. Ingests and saves. 3. A feed that compacts like a bulk load: see `SizeTieredPolicy`'s 8 MiB. 4. Stored bytes over the files' bytes. 5. The automatic choice, **last of all lanes.** |
-| **C: jobs** | The node's `query`, `data` and `export`; `core/job`; the random jobs | 1. Jobs of one long size. 2. Gathering, timed on nodes. 3. The choice of tiling. 4. Stages and running values. 5. Mixed sizes in the chaos runs and the promise check. |
-
-Moving an existing dataset to a new size is not designed. A size for each batch would allow it as a compaction, but then one dataset mixes sizes. Until that is settled, users must load it again.
+1. **Joins at base tiles with a long side are slower than before** (see [the figures](long-tiles.md#figures)). A base tile expands a block of 32 steps to use four, and a long driver's blocks are encoded again as they are cut.
+   The cure is for a scan to take a patch with a mask of cells and steps, and to decode only those steps, which strips allow. Failing that, keep cut blocks in the cache of pages.
+2. **Bytes.** A split cuts a long tile's blocks without differences (`PatchSlicer.storedStyle`), so its children are about a quarter larger. Regional daily series were not compared at 64 and 1,024 days, and annual steps were not measured.
+3. **An existing dataset keeps its size.** Users must load the files or an export again, which loses the name's rights and old snapshots. A way in place is nearer than it was, since a scan already gathers batch by batch
+   from tiles of any size. It needs a size for each batch instead of each dataset (`isGathered`, `tilingOf`, the bucket statistics), and a compaction whose sources are at other holders. That is a change to copies, with its own races.
+4. **A sample of one step without bounds gets base tiles,** as a folder of daily snapshots does. `dataset create` could look at a second file.
+5. **The choice of the side** (`ScanTiles.heaviest`) goes by whole datasets' bytes, not by the layers read, and its factor of 16 is reasoned, not tuned. It was not timed on a site of 60.
+6. **Pages of small pieces** take 16 KiB each in the cache on disk, and `SitePieces.doubt` still clears all of it.
+7. **Summaries** of a whole tile are lost with any change in its 64 or 1,024 days. Those of single days are not.
+8. **Tests.** `TRIXEL_CHAOS_TILES` mixes sizes in a chaos run, which the suite does not do. No schedule aims at compaction between two reads of pages, or at a node that misses `upgrade finalize` and then sweeps.

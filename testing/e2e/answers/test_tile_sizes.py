@@ -78,6 +78,21 @@ def test_the_lighter_side_is_read_within_the_site_and_kept(mirror, tmp_path, ran
     assert sum(moved) < mirror.cluster.json("dataset", "show", "heavy")["bytes"] / 10 and moved[-1] == 0
 
 
+def test_a_stage_of_base_tiles_drives_by_long_ones_and_running_values_follow_the_heavier_side(mirror, tmp_path, random):
+    hours, grid = np.arange(0, 24 * 8, 1), (np.arange(-85, 90, 10), np.arange(5, 360, 10))
+    mirror.load("hourly", write_grid(tmp_path / "h.nc", *grid, hours, {"x": random.random((len(hours), 18, 36))}))
+    days = {"from": "hourly", "time": ALWAYS, "group": {"grid": "hourly", "time": "day"}}
+    job = {"from": "days", "time": ["2016-01-01", "2016-01-09"], "group": {"degrees": 30}}
+    job |= {"with": {"days": days | {"time": job["time"], "compute": {"x": "mean(hourly.x)"}}}}
+    job["compute"] = {"x": "max(days.x)"}
+    mirror.check(job)
+
+    sparse = np.arange(-60, 61, 60), np.arange(30, 360, 60)
+    mirror.load("few", write_grid(tmp_path / "f.nc", *sparse, hours[::24], {"x": random.random((8, 3, 6))}), tiles="long")
+    total = {"running": {"s": {"start": 0, "next": "s + few.x * p.x"}}, "compute": {"x": "sum(s)"}}
+    mirror.check(joined("few", "hourly", match="cell", within="1h") | total)
+
+
 def test_a_feed_of_a_coarse_series_ends_like_a_bulk_load(mirror, tmp_path, random):
     """Long buckets begin on 31 December 2015 and every four days. The last step leaves the first bucket behind."""
     grid, hours = (np.arange(-85, 90, 10), np.arange(5, 360, 10)), np.arange(-24, 3 * 24 + 1, 6)

@@ -1,5 +1,9 @@
 package org.trixel.job;
 
+import org.trixel.model.tile.Tilings;
+import org.trixel.model.tile.TileSizeRule;
+import org.trixel.model.dataset.TileSize;
+import org.trixel.model.tile.StepSample;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
@@ -51,7 +55,9 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
     /** A long formula is no name, and a dataset takes none longer. */
     private static final int MAX_LONG_NAME = 1024;
 
-    private static final Halo ANY_REACH = new Halo(Long.MAX_VALUE, Long.MAX_VALUE);
+    private static final int STEPS_SAMPLED = 1000;
+
+private static final Halo ANY_REACH = new Halo(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /**
      * One value for each cell of the grid: a layer at a step.
@@ -190,7 +196,17 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
         };
     }
 
-    /** How many of its steps lie before a time. */
+    /** Of its first steps. */
+public StepSample sample() {
+return StepSample.of(IntStream.range(0, stepCount()).limit(STEPS_SAMPLED).mapToObj(this::step).toList());
+}
+
+/** That which a dataset like it would get, or did before there were several. */
+public TileSize tileSize(Tilings tilings) {
+return job.formats().isBeforeFormat9() ? TileSize.BASE : TileSizeRule.choose(dataset, sample(), tilings);
+}
+
+/** How many of its steps lie before a time. */
     public int stepsBefore(long time) {
         int found = Collections.binarySearch(
                 Lists.transform(

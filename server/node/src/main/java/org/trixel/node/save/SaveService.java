@@ -60,7 +60,7 @@ public record SaveService(
     private static final int FIRST_FORMAT = 7;
 
     /** The catalog keeps each save's text. */
-    private static final int STEPS_SAMPLED = 100_000;
+    
 
     private static final int MAX_TEXT_CHARACTERS = 1 << 18;
 
@@ -250,18 +250,6 @@ public record SaveService(
         }
     }
 
-    /** By the job's snapshot, so that all its attempts ask for the same. */
-    private static TileSize tileSizeOf(JobPlan plan, Stage stage) {
-        if (plan.job().formats().isBeforeFormat9()) {
-            return TileSize.BASE;
-        }
-        StepSample sample = StepSample.of(IntStream.range(0, stage.stepCount())
-                .limit(STEPS_SAMPLED)
-                .mapToObj(stage::step)
-                .toList());
-        return TileSizeRule.choose(stage.dataset(), sample, plan.tilings());
-    }
-
     private static Command.Create creationOf(JobPlan plan, SavedJob job) {
         Dataset stage = job.stage().dataset();
         return Command.Create.newBuilder()
@@ -269,7 +257,7 @@ public record SaveService(
                 .setDataset(DatasetWire.encode(
                         new Dataset(stage.name(), stage.schema(), Halo.DEFAULT, stage.readerOptions())
                                 .with(stage.metadata())
-                                .with(tileSizeOf(plan, job.stage()))))
+                                .with(job.stage().tileSize(plan.tilings()))))
                 .setSaved(SavedDataset.newBuilder()
                         .setFingerprint(job.fingerprint())
                         .setOrigin(job.origin())

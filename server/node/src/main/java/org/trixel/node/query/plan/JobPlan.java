@@ -1,5 +1,7 @@
 package org.trixel.node.query.plan;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -84,7 +86,8 @@ public final class JobPlan {
     private final Map<Integer, int[]> fixedLayers = new ConcurrentHashMap<>();
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
-    private volatile @Nullable TileSize scanSize;
+    private final Supplier<TileSize> driverSize = Suppliers.memoize(this::findDriverSize);
+private volatile @Nullable TileSize scanSize;
     private volatile @Nullable Boolean isUnreduced;
     private volatile @Nullable Map<String, Long> hiddenOverlaps;
     private @Nullable JobShare share;
@@ -312,18 +315,16 @@ public final class JobPlan {
         return tilings.of(driverSize());
     }
 
-    /** A stage has no pieces. So it takes the smallest tiles of its stored partners, or else those that it was made by. */
-    TileSize driverSize() {
-        return planOf(job.driver())
-                .map(input -> storedDatasets()
-                        .filter(dataset -> !dataset.schema().isTimeless())
-                        .map(Dataset::tileSize)
-                        .min(Comparator.naturalOrder())
-                        .orElseGet(() -> job.driver().schema().isTimeless() || readsStoredCells()
-                                ? TileSize.BASE
-                                : input.driverSize()))
-                .orElse(job.driver().tileSize());
-    }
+TileSize driverSize() {
+return driverSize.get();
+}
+
+/** A stage has no pieces, so it takes the smallest tiles of its stored partners, if it has any. */
+private TileSize findDriverSize() {
+return planOf(job.driver()).flatMap(JobPlan::stage).map(input -> storedDatasets()
+.filter(dataset -> !dataset.schema().isTimeless()).map(Dataset::tileSize).min(Comparator.naturalOrder())
+.orElseGet(() -> input.tileSize(tilings))).orElse(job.driver().tileSize());
+}
 
     /** Those that its own scans read. */
     Stream<Dataset> storedDatasets() {

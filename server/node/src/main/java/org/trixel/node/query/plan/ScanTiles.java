@@ -1,5 +1,11 @@
 package org.trixel.node.query.plan;
 
+import org.trixel.model.time.Calendar;
+import org.trixel.job.expression.JobFormulas;
+import org.trixel.job.expression.Expression;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -30,18 +36,23 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
     /** A scan keeps the patches of all the timeless tiles within its own, which for a finer mask is too much heap. */
     private static final double MAX_GATHERED_MASK_CELLS = 1 << 26;
 
+    /** A scan holds all that its tile reads of stages, as doubles. */
+    private static final double MAX_STAGE_VALUES = 8e6;
+
     /** A base tile opens a long piece's blocks for a few of their steps, which costs as much as this many nodes reading it. */
     private static final int MIN_READERS_OF_LONG_TILES = 16;
 
-    /** Running values go through time by the driver's own tiles. */
     static TileSize sizeFor(JobPlan plan, Federation federation) {
-        Job job = plan.job();
-        if (job.hasRunningValues() || plan.storedDatasets().allMatch(each -> each.tileSize() == TileSize.BASE)) {
-            return plan.driverSize();
-        }
-        if (plan.storedDatasets().anyMatch(dataset -> isFineMask(plan, dataset))) {
-            return TileSize.BASE;
-        }
+        TileSize wanted = heaviestOf(plan, federation);
+        // Running values are dealt out by the driver's trixels, which a longer tile would straddle.
+        TileSize longest = plan.job().hasRunningValues() ? Comparators.min(wanted, plan.driverSize()) : wanted;
+        return Stream.of(TileSize.LONGEST, TileSize.LONG)
+                .filter(size -> size.compareTo(longest) <= 0 && fitsHeap(plan, plan.tilings().of(size)))
+                .findFirst()
+                .orElse(TileSize.BASE);
+    }
+
+    private static TileSize heaviestOf(JobPlan plan, Federation federation) {
         List<Dataset> timed = plan.storedDatasets()
                 .filter(dataset -> !dataset.schema().isTimeless())
                 .distinct()
@@ -67,10 +78,33 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
         return chosen;
     }
 
-    private static boolean isFineMask(JobPlan plan, Dataset dataset) {
+    /** Masks and stages may be far finer than the dataset whose size is wanted. */
+    private static boolean fitsHeap(JobPlan plan, Tiling tiling) {
+        Job job = plan.job();
+        return plan.storedDatasets().noneMatch(dataset -> isFineMask(dataset, tiling))
+                && stageValues(plan, job.driver(), Expression.Value.DRIVER, tiling)
+                        + IntStream.range(0, job.joins().size())
+                                .mapToDouble(join -> stageValues(plan, job.joins().get(join).dataset(), join, tiling))
+                                .sum()
+                        <= MAX_STAGE_VALUES;
+    }
+
+    private static boolean isFineMask(Dataset dataset, Tiling tiling) {
         return dataset.schema().isTimeless()
                 && !TimelessPlacement.isSmall(dataset.schema())
-                && TileSizeRule.cellsOfFullestTile(dataset, plan.tilings().of(TileSize.LONG)) > MAX_GATHERED_MASK_CELLS;
+                && TileSizeRule.cellsOfFullestTile(dataset, tiling) > MAX_GATHERED_MASK_CELLS;
+    }
+
+    /** About the most that one tile reads of a dataset, if that is a stage. A cycle's layers are picked by the day. */
+    private static double stageValues(JobPlan plan, Dataset dataset, int join, Tiling tiling) {
+        return plan.planOf(dataset).flatMap(JobPlan::stage).map(stage -> {
+            JobFormulas formulas = plan.job().formulas();
+            boolean isTimeless = dataset.schema().isTimeless();
+            double days = Math.ceil((double) tiling.bucketMillis() / Calendar.DAY_MILLIS);
+            double picked = (double) formulas.valuesOf(join).size() * formulas.loops().visits() * (isTimeless ? days : 1);
+            double steps = Math.min(stage.stepCount(), stage.sample().stepsIn(tiling));
+            return TileSizeRule.cellsOfFullestTile(dataset, tiling) * steps * Math.min(dataset.schema().layerCount(), picked);
+        }).orElse(0.0);
     }
 
     /** The base tiles of a size that may hold driving cells, each once and in order of time. */
