@@ -27,6 +27,7 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.job.HiddenOverlaps;
 import org.trixel.job.Job;
 import org.trixel.job.LeapDayReaches;
@@ -36,6 +37,7 @@ import org.trixel.job.Stage;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.StepPeriods;
+import org.trixel.job.group.SwathCells;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
@@ -84,6 +86,7 @@ public final class JobPlan {
 
     private final JobRecord reference;
     private final Map<Integer, int[]> fixedLayers = new ConcurrentHashMap<>();
+    private final Map<Integer, BoundsFilter> boundsFilters = new ConcurrentHashMap<>();
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
     private final Supplier<TileSize> driverSize = Suppliers.memoize(this::findDriverSize);
@@ -131,6 +134,9 @@ private volatile @Nullable TileSize scanSize;
     }
 
     private JobPlan withSteps() {
+        if (job.spaceGroups() instanceof SwathCells) {
+            return with(memory.step(record.getUser(), () -> job.withPlaces(StoredGranules.of(this))), stage);
+        }
         if (!(job.timeGroups() instanceof StepPeriods)) {
             return this;
         }
@@ -357,6 +363,13 @@ return planOf(job.driver()).flatMap(JobPlan::stage).map(input -> storedDatasets(
                         .mapToInt(Expression.Value::layer)
                         .sorted()
                         .toArray());
+    }
+
+    /** Of a join, or of the driver. All tiles share it, and what it has learnt of the bounds that pass. */
+    public BoundsFilter boundsFilter(int join) {
+        return boundsFilters.computeIfAbsent(
+                join,
+                _ -> join == Expression.Value.DRIVER ? BoundsFilter.ofDriver(job) : BoundsFilter.ofPartners(job, join));
     }
 
     public Halo reach(Join join) {

@@ -90,7 +90,6 @@ final class TileInputLoader {
     private final Map<Join, Dataset> joinsLoaded = new LinkedHashMap<>();
 
     private boolean hasLoadedDriver;
-    private long drivingCells;
     private Optional<SiteReads> site = Optional.empty();
     private final MemoryAccount account = MemoryAccount.current();
 
@@ -141,10 +140,7 @@ final class TileInputLoader {
         Dataset driver = plan.job().driver();
         Wanted wanted =
                 new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot()));
-        List<Patch> patches =
-                isGathered(driver) ? gatheredDriver(times, wanted) : owned(driver, plan.batches(driver, times), wanted);
-        patches.forEach(patch -> drivingCells += (long) patch.cellCount() * patch.stepCount());
-        return patches;
+        return isGathered(driver) ? gatheredDriver(times, wanted) : owned(driver, plan.batches(driver, times), wanted);
     }
 
     /** A cell may drive only once, so a stored tile that reaches beyond this one is cut. */
@@ -174,11 +170,6 @@ final class TileInputLoader {
 
     private boolean isGathered(Dataset dataset) {
         return dataset.tileSize() != size;
-    }
-
-    /** Of the stored cells that {@link #driving} has given. */
-    long visitsLoaded() {
-        return drivingCells * plan.job().formulas().loops().visits();
     }
 
     /** The partners that the tile owns at these times. No other tile gives the same ones. */
@@ -392,14 +383,14 @@ final class TileInputLoader {
     /** Starts to fetch the blocks that a scan of this input will read, as far as headers and indexes tell. */
     void fetch(Chunk chunk, TileInput input) {
         Job job = plan.job();
-        BoundsFilter filter = BoundsFilter.ofDriver(job);
+        BoundsFilter filter = plan.boundsFilter(Expression.Value.DRIVER);
         List<Patch> driving = new PatchPruner(chunk).patchesOf(input);
         if (!reads.fetch(driving, fixedLayers(Expression.Value.DRIVER), patch -> !filter.rulesOut(patch))) {
             return;
         }
         joinsLoaded.forEach((join, dataset) -> {
             int number = job.joins().indexOf(join);
-            BoundsFilter partnerFilter = BoundsFilter.ofPartners(job, number);
+            BoundsFilter partnerFilter = plan.boundsFilter(number);
             Box places = JoinMatchers.reachAround(chunk.box(), join);
             // Steps that are joined by their bounds have been chosen already.
             TimeRange times = join.eligibility() instanceof TimeEligibility.Bounds
