@@ -88,7 +88,9 @@ def test_a_stage_of_base_tiles_drives_by_long_ones_and_running_values_follow_the
     mirror.check(job)
 
     sparse = np.arange(-60, 61, 60), np.arange(30, 360, 60)
-    mirror.load("few", write_grid(tmp_path / "f.nc", *sparse, hours[::24], {"x": random.random((8, 3, 6))}), tiles="long")
+    mirror.load(
+        "few", write_grid(tmp_path / "f.nc", *sparse, hours[::24], {"x": random.random((8, 3, 6))}), tiles="long"
+    )
     total = {"running": {"s": {"start": 0, "next": "s + few.x * p.x"}}, "compute": {"x": "sum(s)"}}
     mirror.check(joined("few", "hourly", match="cell", within="1h") | total)
 

@@ -1,9 +1,5 @@
 package org.trixel.job;
 
-import org.trixel.model.tile.Tilings;
-import org.trixel.model.tile.TileSizeRule;
-import org.trixel.model.dataset.TileSize;
-import org.trixel.model.tile.StepSample;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
@@ -35,10 +31,14 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetMetadata;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.tile.StepSample;
+import org.trixel.model.tile.TileSizeRule;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.NoleapTime;
 import org.trixel.model.time.TimeRange;
@@ -57,7 +57,7 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
 
     private static final int STEPS_SAMPLED = 1000;
 
-private static final Halo ANY_REACH = new Halo(Long.MAX_VALUE, Long.MAX_VALUE);
+    private static final Halo ANY_REACH = new Halo(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /**
      * One value for each cell of the grid: a layer at a step.
@@ -197,16 +197,19 @@ private static final Halo ANY_REACH = new Halo(Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
     /** Of its first steps. */
-public StepSample sample() {
-return StepSample.of(IntStream.range(0, stepCount()).limit(STEPS_SAMPLED).mapToObj(this::step).toList());
-}
+    public StepSample sample() {
+        return StepSample.of(IntStream.range(0, stepCount())
+                .limit(STEPS_SAMPLED)
+                .mapToObj(this::step)
+                .toList());
+    }
 
-/** That which a dataset like it would get, or did before there were several. */
-public TileSize tileSize(Tilings tilings) {
-return job.formats().isBeforeFormat9() ? TileSize.BASE : TileSizeRule.choose(dataset, sample(), tilings);
-}
+    /** That which a dataset like it would get, or did before there were several. */
+    public TileSize tileSize(Tilings tilings) {
+        return job.formats().isBeforeFormat9() ? TileSize.BASE : TileSizeRule.choose(dataset, sample(), tilings);
+    }
 
-/** How many of its steps lie before a time. */
+    /** How many of its steps lie before a time. */
     public int stepsBefore(long time) {
         int found = Collections.binarySearch(
                 Lists.transform(

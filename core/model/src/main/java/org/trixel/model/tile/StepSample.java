@@ -27,11 +27,11 @@ public record StepSample(long intervalMillis, long spanMillis) {
     }
 
     /** How many steps a bucket has: one at least. */
-public double stepsIn(Tiling tiling) {
-return Math.max(1, (double) tiling.bucketMillis() / Math.max(1, stepMillis()));
-}
+    public double stepsIn(Tiling tiling) {
+        return Math.max(1, (double) tiling.bucketMillis() / Math.max(1, stepMillis()));
+    }
 
-/** A lone step's bounds are taken to lie end to end with the next one's. */
+    /** A lone step's bounds are taken to lie end to end with the next one's. */
     long stepMillis() {
         return intervalMillis > 0 ? intervalMillis : spanMillis;
     }

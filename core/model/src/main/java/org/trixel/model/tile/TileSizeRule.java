@@ -42,9 +42,10 @@ public final class TileSizeRule {
 
     /** It leaves room for later steps whose bounds are longer than the sample's. */
     private static boolean fits(Dataset dataset, StepSample sample, Tiling tiling) {
-        
+
         return sample.spanMillis() <= tiling.bucketMillis()
-                && cellsOfFullestTile(dataset, tiling) * dataset.schema().layerCount() * sample.stepsIn(tiling) <= MAX_VALUES_OF_A_TILE;
+                && cellsOfFullestTile(dataset, tiling) * dataset.schema().layerCount() * sample.stepsIn(tiling)
+                        <= MAX_VALUES_OF_A_TILE;
     }
 
     /** At one step, and roughly. Without limit for a swath. */

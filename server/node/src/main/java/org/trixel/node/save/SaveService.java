@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.catalog.state.tables.SaveTable;
@@ -13,16 +12,12 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.SavedDataset;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.job.SavedJob;
-import org.trixel.job.Stage;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
-import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultBlock;
-import org.trixel.model.tile.StepSample;
-import org.trixel.model.tile.TileSizeRule;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
@@ -60,8 +55,6 @@ public record SaveService(
     private static final int FIRST_FORMAT = 7;
 
     /** The catalog keeps each save's text. */
-    
-
     private static final int MAX_TEXT_CHARACTERS = 1 << 18;
 
     private static final int MAX_INGESTS = 3;

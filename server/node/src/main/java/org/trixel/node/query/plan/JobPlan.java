@@ -1,9 +1,8 @@
 package org.trixel.node.query.plan;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -19,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -90,7 +90,7 @@ public final class JobPlan {
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
     private final Supplier<TileSize> driverSize = Suppliers.memoize(this::findDriverSize);
-private volatile @Nullable TileSize scanSize;
+    private volatile @Nullable TileSize scanSize;
     private volatile @Nullable Boolean isUnreduced;
     private volatile @Nullable Map<String, Long> hiddenOverlaps;
     private @Nullable JobShare share;
@@ -321,16 +321,21 @@ private volatile @Nullable TileSize scanSize;
         return tilings.of(driverSize());
     }
 
-TileSize driverSize() {
-return driverSize.get();
-}
+    TileSize driverSize() {
+        return driverSize.get();
+    }
 
-/** A stage has no pieces, so it takes the smallest tiles of its stored partners, if it has any. */
-private TileSize findDriverSize() {
-return planOf(job.driver()).flatMap(JobPlan::stage).map(input -> storedDatasets()
-.filter(dataset -> !dataset.schema().isTimeless()).map(Dataset::tileSize).min(Comparator.naturalOrder())
-.orElseGet(() -> input.tileSize(tilings))).orElse(job.driver().tileSize());
-}
+    /** A stage has no pieces, so it takes the smallest tiles of its stored partners, if it has any. */
+    private TileSize findDriverSize() {
+        return planOf(job.driver())
+                .flatMap(JobPlan::stage)
+                .map(input -> storedDatasets()
+                        .filter(dataset -> !dataset.schema().isTimeless())
+                        .map(Dataset::tileSize)
+                        .min(Comparator.naturalOrder())
+                        .orElseGet(() -> input.tileSize(tilings)))
+                .orElse(job.driver().tileSize());
+    }
 
     /** Those that its own scans read. */
     Stream<Dataset> storedDatasets() {

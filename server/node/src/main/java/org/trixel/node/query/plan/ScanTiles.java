@@ -1,10 +1,5 @@
 package org.trixel.node.query.plan;
 
-import org.trixel.model.time.Calendar;
-import org.trixel.job.expression.JobFormulas;
-import org.trixel.job.expression.Expression;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterators;
@@ -14,8 +9,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.JobFormulas;
 import org.trixel.job.group.Chunk;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
@@ -25,6 +24,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.TileSizeRule;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -47,7 +47,8 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
         // Running values are dealt out by the driver's trixels, which a longer tile would straddle.
         TileSize longest = plan.job().hasRunningValues() ? Comparators.min(wanted, plan.driverSize()) : wanted;
         return Stream.of(TileSize.LONGEST, TileSize.LONG)
-                .filter(size -> size.compareTo(longest) <= 0 && fitsHeap(plan, plan.tilings().of(size)))
+                .filter(size -> size.compareTo(longest) <= 0
+                        && fitsHeap(plan, plan.tilings().of(size)))
                 .findFirst()
                 .orElse(TileSize.BASE);
     }
@@ -83,9 +84,10 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
         Job job = plan.job();
         return plan.storedDatasets().noneMatch(dataset -> isFineMask(dataset, tiling))
                 && stageValues(plan, job.driver(), Expression.Value.DRIVER, tiling)
-                        + IntStream.range(0, job.joins().size())
-                                .mapToDouble(join -> stageValues(plan, job.joins().get(join).dataset(), join, tiling))
-                                .sum()
+                                + IntStream.range(0, job.joins().size())
+                                        .mapToDouble(join -> stageValues(
+                                                plan, job.joins().get(join).dataset(), join, tiling))
+                                        .sum()
                         <= MAX_STAGE_VALUES;
     }
 
@@ -97,14 +99,21 @@ public record ScanTiles(JobPlan plan, Chunk chunk) {
 
     /** About the most that one tile reads of a dataset, if that is a stage. A cycle's layers are picked by the day. */
     private static double stageValues(JobPlan plan, Dataset dataset, int join, Tiling tiling) {
-        return plan.planOf(dataset).flatMap(JobPlan::stage).map(stage -> {
-            JobFormulas formulas = plan.job().formulas();
-            boolean isTimeless = dataset.schema().isTimeless();
-            double days = Math.ceil((double) tiling.bucketMillis() / Calendar.DAY_MILLIS);
-            double picked = (double) formulas.valuesOf(join).size() * formulas.loops().visits() * (isTimeless ? days : 1);
-            double steps = Math.min(stage.stepCount(), stage.sample().stepsIn(tiling));
-            return TileSizeRule.cellsOfFullestTile(dataset, tiling) * steps * Math.min(dataset.schema().layerCount(), picked);
-        }).orElse(0.0);
+        return plan.planOf(dataset)
+                .flatMap(JobPlan::stage)
+                .map(stage -> {
+                    JobFormulas formulas = plan.job().formulas();
+                    boolean isTimeless = dataset.schema().isTimeless();
+                    double days = Math.ceil((double) tiling.bucketMillis() / Calendar.DAY_MILLIS);
+                    double picked = (double) formulas.valuesOf(join).size()
+                            * formulas.loops().visits()
+                            * (isTimeless ? days : 1);
+                    double steps = Math.min(stage.stepCount(), stage.sample().stepsIn(tiling));
+                    return TileSizeRule.cellsOfFullestTile(dataset, tiling)
+                            * steps
+                            * Math.min(dataset.schema().layerCount(), picked);
+                })
+                .orElse(0.0);
     }
 
     /** The base tiles of a size that may hold driving cells, each once and in order of time. */
