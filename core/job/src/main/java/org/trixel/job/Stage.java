@@ -31,10 +31,14 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetMetadata;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.tile.StepSample;
+import org.trixel.model.tile.TileSizeRule;
+import org.trixel.model.tile.Tilings;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.NoleapTime;
 import org.trixel.model.time.TimeRange;
@@ -50,6 +54,8 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
     private static final int MAX_LAYERS = 1 << 22;
     /** A long formula is no name, and a dataset takes none longer. */
     private static final int MAX_LONG_NAME = 1024;
+
+    private static final int STEPS_SAMPLED = 1000;
 
     private static final Halo ANY_REACH = new Halo(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -188,6 +194,19 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
                 yield new IngestUnit.Step(whole.start(), whole);
             }
         };
+    }
+
+    /** Of its first steps. */
+    public StepSample sample() {
+        return StepSample.of(IntStream.range(0, stepCount())
+                .limit(STEPS_SAMPLED)
+                .mapToObj(this::step)
+                .toList());
+    }
+
+    /** That which a dataset like it would get, or did before there were several. */
+    public TileSize tileSize(Tilings tilings) {
+        return job.formats().isBeforeFormat9() ? TileSize.BASE : TileSizeRule.choose(dataset, sample(), tilings);
     }
 
     /** How many of its steps lie before a time. */
