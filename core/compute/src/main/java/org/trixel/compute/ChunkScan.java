@@ -4,14 +4,12 @@ import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.plain.RegridScanner;
 import org.trixel.compute.plain.RunningScanner;
 import org.trixel.compute.point.PointScanner;
-import org.trixel.compute.rows.RowScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.series.SeriesScanner;
@@ -26,7 +24,6 @@ import org.trixel.job.group.Regridding;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.piece.GridPatch;
 
 /**
  * The map side of a job: scans tiles for one pass over one chunk of the result, and aggregates their cells into a
@@ -69,20 +66,10 @@ public final class ChunkScan {
         if (SeriesScanner.canScan(job)) {
             return new SeriesScanner(job, state);
         }
-        if (RowScanner.canScan(job)) {
-            Supplier<TileScanner> ofStrips = Suppliers.memoize(() -> new RowScanner(job, state));
-            Supplier<TileScanner> ofFrames = Suppliers.memoize(() -> new GridScanner(job, state));
-            return tile -> (mayHaveStrips(tile) ? ofStrips : ofFrames).get().scan(tile);
+        if (GridScanner.canScan(job)) {
+            return new GridScanner(job, state);
         }
         return PointScanner.canScan(job) ? new PointScanner(job, state) : generalScanner(job, state);
-    }
-
-    /** Over frames alone, {@link GridScanner} is the quicker (journal/decisions/row-engine.md). */
-    private static boolean mayHaveStrips(TileInput tile) {
-        return Stream.concat(
-                        tile.driving().stream(),
-                        tile.partners().values().stream().flatMap(List::stream))
-                .anyMatch(patch -> patch instanceof GridPatch grid && grid.mayHaveStrips());
     }
 
     static TileScanner generalScanner(Job job, ScanState state) {

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.plain.PlainScanner;
-import org.trixel.compute.rows.RowScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.job.Job;
 import org.trixel.model.dataset.Dataset;
@@ -203,11 +202,6 @@ class GridJoinsTest {
         assertThat(GridScanner.canScan(job)).isTrue();
         assertThat(ShuffledRun.run(job, store, random, ChunkScan::new).firstDifferenceFrom(expected))
                 .as(text)
-                .isEmpty();
-        ShuffledRun.Scans byRows = (_, chunk, query, mayShare) ->
-                new ChunkScan(job, new ScanState(job, chunk, query, mayShare), RowScanner::new);
-        assertThat(ShuffledRun.run(job, store, random, byRows).firstDifferenceFrom(expected))
-                .as("by rows: %s", text)
                 .isEmpty();
     }
 

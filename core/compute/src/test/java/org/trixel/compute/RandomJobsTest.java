@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.trixel.compute.plain.PlainScanner;
-import org.trixel.compute.rows.RowScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.job.Job;
 import org.trixel.model.dataset.Schema;
@@ -28,10 +27,6 @@ class RandomJobsTest {
             "plain",
             (job, chunk, query, mayShare) ->
                     new ChunkScan(job, new ScanState(job, chunk, query, mayShare), PlainScanner::new),
-            "rows",
-            (job, chunk, query, mayShare) -> RowScanner.canScan(job)
-                    ? new ChunkScan(job, new ScanState(job, chunk, query, mayShare), RowScanner::new)
-                    : new ChunkScan(job, chunk, query, mayShare),
             "fastest",
             ChunkScan::new);
 

@@ -23,7 +23,6 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.PieceCutter;
@@ -107,7 +106,6 @@ public final class IngestPipeline implements AutoCloseable {
     public record Settings(
             long batchBytes,
             CutterLimits cutterLimits,
-            BlockStyle style,
             long maxManifestBytes,
             int parcelsInFlight,
             Duration renewalPeriod,
@@ -126,8 +124,7 @@ public final class IngestPipeline implements AutoCloseable {
         this.dataset = dataset;
         this.timeout = settings.timeout();
         this.maxManifestBytes = settings.maxManifestBytes();
-        this.cutter = new PieceCutter(
-                dataset, tiling, settings.batchBytes(), settings.cutterLimits(), settings.style(), this::send);
+        this.cutter = new PieceCutter(dataset, tiling, settings.batchBytes(), settings.cutterLimits(), this::send);
         this.maxBytesInFlight = Ints.saturatedCast(settings.batchBytes());
         this.sendable = new Semaphore(maxBytesInFlight);
         this.senders = new TaskGroup(settings.parcelsInFlight());

@@ -30,7 +30,6 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.piece.PieceBytes;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.CutterLimits;
@@ -114,8 +113,7 @@ class IngestPipelineTest {
     void noParcelTakesTheRoomOfOneThatHasFailed() {
         lacksCopies = true;
         Duration day = Duration.ofDays(1);
-        IngestPipeline.Settings roomForOne =
-                new IngestPipeline.Settings(1, CutterLimits.NONE, BlockStyle.PLAIN, 1 << 20, 4, day, day);
+        IngestPipeline.Settings roomForOne = new IngestPipeline.Settings(1, CutterLimits.NONE, 1 << 20, 4, day, day);
         Dataset dataset = new Dataset("track", SCHEMA, Halo.NONE, Map.of());
 
         try (IngestPipeline pipeline = new IngestPipeline(new Calls(), dataset, Tiling.DEFAULT, roomForOne)) {
@@ -147,7 +145,7 @@ class IngestPipelineTest {
     private Committed ingest() {
         Duration day = Duration.ofDays(1);
         IngestPipeline.Settings settings =
-                new IngestPipeline.Settings(1 << 20, CutterLimits.NONE, BlockStyle.PLAIN, 1 << 20, 1, day, day);
+                new IngestPipeline.Settings(1 << 20, CutterLimits.NONE, 1 << 20, 1, day, day);
         Dataset dataset = new Dataset("track", SCHEMA, Halo.NONE, Map.of());
         try (IngestPipeline pipeline = new IngestPipeline(new Calls(), dataset, Tiling.DEFAULT, settings)) {
             pipeline.add(granule("g"));

@@ -5,8 +5,8 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.YieldPoint;
-import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.value.ValueBlock;
+import org.trixel.piece.codec.value.FrameBounds;
+import org.trixel.piece.codec.value.FrameReader;
 
 /**
  * A multiset hash of cells, which shows that a piece holds the cells of the pieces that it was made from. Each cell at
@@ -33,13 +33,13 @@ public final class CellHashes {
         // Vector loops may write beyond the last cell.
         double[] values = new double[places.length + Long.SIZE];
         for (int block = shape.leadingBlocks(); block < patch.blockCount(); block++) {
-            ValueBlock frames =
-                    new ValueBlock(new BlockBuffer(patch.readBlock(piece, block)), frameCount, shape.cells());
+            FrameReader frames = new FrameReader(patch.readBlock(piece, block), frameCount, shape.cells());
             for (int frame = 0; frame < frameCount; frame++) {
                 if (verifiesValues) {
-                    frames.verifyValues(frame, patch.bounds(piece, block));
+                    frames.at(frame).verifyValues();
+                    FrameBounds.verify(frames, shape.cells(), patch.bounds(piece, block));
                 }
-                frames.frames().at(frame).decode(values);
+                frames.at(frame).decode(values);
                 long[] ofFrame = hashes[frame];
                 for (int cell = 0; cell < ofFrame.length; cell++) {
                     ofFrame[cell] = mix(ofFrame[cell], Double.doubleToLongBits(values[cell]));

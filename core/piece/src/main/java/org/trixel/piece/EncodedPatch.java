@@ -6,7 +6,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.value.FrameBounds;
-import org.trixel.piece.codec.value.ValueBlock;
 
 /**
  * A patch whose blocks are encoded, ready for a {@link PieceWriter} to add to a piece.
@@ -39,12 +38,6 @@ public record EncodedPatch(boolean isOwned, PatchShape shape, PatchSteps steps, 
             // Every new piece is verified, which blames its maker. From here, the error would blame its sources.
             return BlockBounds.UNKNOWN;
         }
-    }
-
-    boolean hasStrips() {
-        return shape instanceof GridShape
-                && blocks.stream()
-                        .anyMatch(block -> ValueBlock.hasStrips(block.parts().getFirst()));
     }
 
     /** The bytes of all its blocks. */

@@ -85,14 +85,13 @@ final class HeaderReader {
                 isLong = bodyLength > MAX_BYTES_OF_FORMAT_3_READ_WHOLE;
                 LayoutByPatch.read(in, stepLists, end, bytes.length(), this::add);
             }
-            case V4, V5 -> readPages(in, end);
+            case V4 -> readPages(in, end);
         }
         return new PieceHeader(
                 stepLists,
                 patches,
                 isWhole,
                 magic == PieceHeader.UNCUT_MAGIC,
-                format == PieceFormat.V5,
                 end + pageBytesRead,
                 BYTES_PER_HEADER + held);
     }

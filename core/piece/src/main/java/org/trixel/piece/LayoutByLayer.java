@@ -7,7 +7,7 @@ import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.PieceFormat;
 
 /**
- * Writes formats 4 and 5: a header, the {@link DirectoryPage}s, and then the blocks layer by layer, so that a job reads one
+ * Writes format 4: a header, the {@link DirectoryPage}s, and then the blocks layer by layer, so that a job reads one
  * range for each layer that it needs. A full page is kept only as bytes, since a piece may have millions of patches.
  */
 final class LayoutByLayer {
@@ -44,12 +44,12 @@ final class LayoutByLayer {
     }
 
     /** The whole piece. Its first part has the header and the directory. */
-    List<byte[]> toParts(PieceFormat format, byte[] stepLists) {
+    List<byte[]> toParts(byte[] stepLists) {
         List<PageWriter.Page> pages = new ArrayList<>(full);
         if (open != null) {
             pages.add(open.toPage());
         }
-        int end = header(format, stepLists, pages, 0).length;
+        int end = header(stepLists, pages, 0).length;
         int blockCount = 0;
         int[][] starts = new int[pages.size()][];
         for (int page = 0; page < starts.length; page++) {
@@ -69,7 +69,7 @@ final class LayoutByLayer {
                 }
             }
         }
-        front.write(header(format, stepLists, pages, end));
+        front.write(header(stepLists, pages, end));
         for (int page = 0; page < starts.length; page++) {
             pages.get(page).write(starts[page], front);
         }
@@ -77,11 +77,11 @@ final class LayoutByLayer {
         return parts;
     }
 
-    private static byte[] header(PieceFormat format, byte[] stepLists, List<PageWriter.Page> pages, int pieceLength) {
+    private static byte[] header(byte[] stepLists, List<PageWriter.Page> pages, int pieceLength) {
         ByteWriter out = new ByteWriter(stepLists.length + 64);
         out.write(stepLists);
         out.writeInt(pieceLength);
         pages.forEach(page -> page.summary().write(out));
-        return PieceHeader.withPrefix(format, out.toByteArray());
+        return PieceHeader.withPrefix(PieceFormat.V4, out.toByteArray());
     }
 }

@@ -24,13 +24,11 @@ public final class LazySlices implements PieceBytes {
     private final NavigableMap<Integer, Slice> byFirstBlock = new TreeMap<>();
     private final List<PatchSteps> stepLists = new ArrayList<>();
     private final List<PatchEntry> entries = new ArrayList<>();
-    private boolean mayHaveStrips;
     private int blocks;
     private long bytesHeld;
 
     /** Takes what {@link PatchSlicer#slice} does. */
     public void add(boolean isOwned, long[] cells, int[] steps, PatchSlicer slicer) {
-        mayHaveStrips |= slicer.patch() instanceof GridPatch grid && grid.mayHaveStrips();
         int first = blocks;
         blocks += slicer.patch().entry.blockCount();
         PatchSteps units = slicer.units(steps);
@@ -50,7 +48,7 @@ public final class LazySlices implements PieceBytes {
     }
 
     public Piece toPiece() {
-        return new Piece(this, new PieceHeader(stepLists, entries, true, false, mayHaveStrips, 0, bytesHeld));
+        return new Piece(this, new PieceHeader(stepLists, entries, true, false, 0, bytesHeld));
     }
 
     byte[] block(int number) {

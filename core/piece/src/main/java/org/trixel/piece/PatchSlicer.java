@@ -9,7 +9,6 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
@@ -65,13 +64,13 @@ public final class PatchSlicer {
         if (count == shape.cellCount()) {
             for (int block = 0; block < blocks.length; block++) {
                 boolean isWhole = block < shape.leadingBlocks() || steps.length == patch.steps.frameCount();
-                sliced.add(target.count(isWhole ? verified(block) : someSteps(block, steps, storedStyle())));
+                sliced.add(target.count(isWhole ? verified(block) : someSteps(block, steps)));
             }
             return EncodedPatch.of(isOwned, shape, units(steps), sliced);
         }
         CellMask remaining = shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(count);
         for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
-            sliced.add(target.count(someCells(block, steps, cells, remaining, storedStyle())));
+            sliced.add(target.count(someCells(block, steps, cells, remaining)));
         }
         if (shape instanceof GridShape grid) {
             GridShape part = new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone());
@@ -107,14 +106,12 @@ public final class PatchSlicer {
                 : somePoints(cells).shape();
     }
 
-    /** One block of a {@link #slice}, for reading at once. */
+    /** One block of a {@link #slice}. */
     byte[] blockOf(long[] cells, int[] steps, int block) {
         PatchShape shape = patch.entry.shape();
         boolean isLeading = block < shape.leadingBlocks();
         if (countOf(cells) == shape.cellCount()) {
-            return isLeading || steps.length == patch.steps.frameCount()
-                    ? verified(block)
-                    : someSteps(block, steps, BlockStyle.PLAIN);
+            return isLeading || steps.length == patch.steps.frameCount() ? verified(block) : someSteps(block, steps);
         }
         return isLeading
                 ? somePoints(cells).block()
@@ -122,17 +119,11 @@ public final class PatchSlicer {
                         block,
                         steps,
                         cells,
-                        shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(countOf(cells)),
-                        BlockStyle.PLAIN);
+                        shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(countOf(cells)));
     }
 
     StoredPatch patch() {
         return patch;
-    }
-
-    /** A source of format 5 shows that every node reads strips, and that they are wanted. */
-    private BlockStyle storedStyle() {
-        return new BlockStyle(false, patch instanceof GridPatch grid && grid.mayHaveStrips());
     }
 
     private static int countOf(long[] cells) {
@@ -160,25 +151,23 @@ public final class PatchSlicer {
         return PointWriter.encode(points.positions(), indexes, points::indexInFile);
     }
 
-    private byte[] someSteps(int block, int[] steps, BlockStyle style) {
+    private byte[] someSteps(int block, int[] steps) {
         FrameReader open = open(block);
         return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> ByteAlignedCodes.narrowed(frame(open, step)))
                                 .toList(),
-                        patch.entry.shape().cells(),
-                        style)
+                        patch.entry.shape().cells())
                 .join();
     }
 
-    private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining, BlockStyle style) {
+    private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining) {
         FrameReader open = open(block);
         return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> slicer.slice(frame(open, step), cells, remaining))
                                 .toList(),
-                        remaining,
-                        style)
+                        remaining)
                 .join();
     }
 

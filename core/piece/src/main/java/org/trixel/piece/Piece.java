@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -18,12 +19,9 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.BlockBounds;
-import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.LittleEndian;
-import org.trixel.piece.codec.PieceFormat;
-import org.trixel.piece.codec.value.ValueBlock;
+import org.trixel.piece.codec.value.FrameReader;
 
 /**
  * Reads a piece: the immutable, columnar file that holds the cells which one batch of an ingest gave one tile, with
@@ -152,7 +150,7 @@ public final class Piece {
             if (!steps.entries().isEmpty()) {
                 patches.add(
                         schema.geometry() instanceof RectilinearGrid grid
-                                ? new StoredGridPatch(bytes, entry, steps, grid, header.mayHaveStrips())
+                                ? new StoredGridPatch(bytes, entry, steps, grid)
                                 : new StoredPointPatch(bytes, entry, steps));
             }
         }
@@ -180,7 +178,6 @@ public final class Piece {
                 }
                 writer.add(new EncodedPatch(entry.isOwned(), entry.shape(), steps, blocks));
             });
-            writer.needFormat(PieceFormat.numbered(LittleEndian.intAt(bytes, Integer.BYTES)));
         }
         MemoryAccount.current().add(MemoryUse.PIECES, writer.size());
         List<byte[]> parts = writer.toParts();
@@ -209,11 +206,9 @@ public final class Piece {
         }
         int frameCount = steps.entries().size();
         for (int block = entry.shape().leadingBlocks(); block < entry.blockCount(); block++) {
-            new ValueBlock(
-                            new BlockBuffer(entry.readBlock(bytes, block)),
-                            frameCount,
-                            entry.shape().cells())
-                    .verify();
+            FrameReader frames = new FrameReader(
+                    entry.readBlock(bytes, block), frameCount, entry.shape().cells());
+            IntStream.range(0, frameCount).forEach(frame -> frames.at(frame).verify());
         }
     }
 }

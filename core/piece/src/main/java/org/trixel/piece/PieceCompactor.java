@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ChecksummedBlock;
 
 /**
@@ -19,7 +19,7 @@ import org.trixel.piece.codec.ChecksummedBlock;
  * ingests are compacted, so that scans open fewer pieces.
  *
  * <p>Steps of the same cells are joined into patches as long as a bulk ingest's; a granule's patches stay as they are.
- * The same pieces, in the same order and style, give the same bytes. It holds the result and one
+ * No value is encoded again, and the same pieces in the same order give the same bytes. It holds the result and one
  * layer of one patch in memory, and charges the current {@link MemoryAccount}. A result too long for a
  * {@link DerivedPiece} is refused. Not thread-safe.
  */
@@ -78,8 +78,13 @@ public final class PieceCompactor {
     }
 
     /** Call it once, at the end. The piece may have no patch. */
-    public byte[] toBytes(BlockStyle style) {
-        stacks.values().forEach(stack -> stack.writeTo(compacted, style));
+    public byte[] toBytes() {
+        return toBytes(TileSize.BASE);
+    }
+
+    /** Likewise, but a long tile's blocks are made as small as an ingest makes them. */
+    public byte[] toBytes(TileSize size) {
+        stacks.values().forEach(stack -> stack.writeTo(compacted, size != TileSize.BASE));
         return compacted.toBytes();
     }
 

@@ -8,7 +8,6 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.value.FrameSlicer;
-import org.trixel.piece.codec.value.ValueBlock;
 
 /**
  * Copies some patches of a piece, at their visible steps, into a piece for an export's client to decode. No value is
@@ -27,12 +26,7 @@ public final class PieceExcerpt {
             int[] steps = IntStream.range(0, patch.stepCount()).toArray();
             List<BlockParts> blocks = new ArrayList<>();
             for (int block = 0; block < entry.blockCount(); block++) {
-                byte[] stored = slicer.blockOf(entry.shape().cells().words(), steps, block);
-                // A client may be of a release that does not read strips.
-                byte[] bytes = patch instanceof GridPatch
-                        ? ValueBlock.withoutStrips(
-                                stored, steps.length, entry.shape().cells())
-                        : stored;
+                byte[] bytes = slicer.blockOf(entry.shape().cells().words(), steps, block);
                 MemoryAccount.current().add(MemoryUse.PIECES, 2L * bytes.length);
                 blocks.add(BlockParts.of(bytes).withBounds(entry.bounds(slicer.patch().bytes, block)));
                 YieldPoint.offer();

@@ -21,7 +21,6 @@ record PieceHeader(
         List<PatchEntry> patches,
         boolean isWhole,
         boolean isUncut,
-        boolean mayHaveStrips,
         int bytesRead,
         long bytesHeld) {
     /** The magic, the version, the length of the rest, and its checksum. */
@@ -65,6 +64,6 @@ record PieceHeader(
     }
 
     PieceHeader unmarked() {
-        return new PieceHeader(stepLists, patches, isWhole, false, mayHaveStrips, bytesRead, bytesHeld);
+        return new PieceHeader(stepLists, patches, isWhole, false, bytesRead, bytesHeld);
     }
 }

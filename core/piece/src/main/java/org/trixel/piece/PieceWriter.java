@@ -1,6 +1,5 @@
 package org.trixel.piece;
 
-import com.google.common.collect.Comparators;
 import com.google.common.primitives.Bytes;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Serialises {@link EncodedPatch}es as one piece: a header that lists them, and then their blocks. It keeps references
@@ -20,7 +18,6 @@ public final class PieceWriter {
     private final Map<PatchSteps, Integer> stepListNumbers = new HashMap<>();
     private final ByteWriter stepLists = new ByteWriter(32);
     private final ByteWriter scratch = new ByteWriter(32);
-    private PieceFormat format = PieceFormat.V4;
     private int entryBytes;
     private long blockBytes;
     private @Nullable PatchSteps lastSteps;
@@ -46,14 +43,6 @@ public final class PieceWriter {
         entryBytes += scratch.size();
         layout.add(patch, shape, lastStepsNumber);
         blockBytes += patch.size();
-        if (patch.hasStrips()) {
-            needFormat(PieceFormat.V5);
-        }
-    }
-
-    /** A piece has the earliest format, from 4 on, that has all its blocks. This is for blocks that it cannot see. */
-    void needFormat(PieceFormat least) {
-        format = Comparators.max(format, least);
     }
 
     public boolean isEmpty() {
@@ -91,7 +80,7 @@ public final class PieceWriter {
         ByteWriter lists = new ByteWriter(2 * Long.BYTES + stepLists.size());
         lists.writeVarint(stepListNumbers.size());
         lists.write(stepLists.toByteArray());
-        return layout.toParts(format, lists.toByteArray());
+        return layout.toParts(lists.toByteArray());
     }
 
     public static byte[] join(List<byte[]> parts) {

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.trixel.model.cells.IngestUnit;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
@@ -39,11 +38,11 @@ final class StepStack {
         steps.addAll(more);
     }
 
-    void writeTo(DerivedPiece piece, BlockStyle style) {
+    void writeTo(DerivedPiece piece, boolean wantsFewestBytes) {
         for (List<Step> generation : generations()) {
             int patches = Math.ceilDiv(generation.size(), Patch.MAX_STEPS);
             Lists.partition(generation, Math.ceilDiv(generation.size(), patches))
-                    .forEach(run -> piece.add(join(run, piece, style)));
+                    .forEach(run -> piece.add(join(run, piece, wantsFewestBytes)));
         }
     }
 
@@ -66,13 +65,15 @@ final class StepStack {
         return generations;
     }
 
-    static EncodedPatch join(List<Step> run, DerivedPiece piece, BlockStyle style) {
+    static EncodedPatch join(List<Step> run, DerivedPiece piece, boolean wantsFewestBytes) {
         Source first = run.getFirst().source();
         PatchEntry like = first.patch();
         List<byte[]> blocks = new ArrayList<>();
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(piece.count(
-                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block, style)));
+                    block < like.shape().leadingBlocks()
+                            ? verified(first.block(block))
+                            : layer(run, block, wantsFewestBytes)));
         }
         return EncodedPatch.of(
                 like.isOwned(),
@@ -81,15 +82,15 @@ final class StepStack {
                 blocks);
     }
 
-    private static byte[] layer(List<Step> run, int block, BlockStyle style) {
+    private static byte[] layer(List<Step> run, int block, boolean wantsFewestBytes) {
         IdentityHashMap<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
                         .at(step.frame()))
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
-        PatchShape shape = run.getFirst().source().patch().shape();
-        return ByteAlignedCodes.toBlock(frames, shape.cells(), style.forRectangles(shape instanceof GridShape))
+        return ByteAlignedCodes.toBlock(
+                        frames, run.getFirst().source().patch().shape().cells(), wantsFewestBytes)
                 .join();
     }
 

@@ -5,25 +5,20 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.rows.RowSource;
-import org.trixel.piece.rows.Slots;
 
 /** A {@link GridPatch} of an open {@link Piece}. Its cells' positions come from the axes of the dataset's grid. */
 final class StoredGridPatch extends StoredPatch implements GridPatch {
     private final RectilinearGrid grid;
     private final GridShape shape;
     private final Box extent;
-    private final boolean mayHaveStrips;
 
     /**
      * For each cell, its row in the rectangle times {@link #COLUMNS} plus its column there. A whole tile's may not fit.
      */
     private @Nullable SoftReference<short[]> places;
 
-    StoredGridPatch(
-            PieceBytes bytes, PatchEntry entry, VisibleSteps steps, RectilinearGrid grid, boolean mayHaveStrips) {
+    StoredGridPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps, RectilinearGrid grid) {
         super(bytes, entry, steps);
-        this.mayHaveStrips = mayHaveStrips;
         this.grid = grid;
         this.shape = (GridShape) entry.shape();
         this.extent = shape.box().extentOn(grid);
@@ -77,26 +72,6 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
     @Override
     public long time(int step, int cell) {
         return steps.stepTimes()[step];
-    }
-
-    @Override
-    public RowSource rows(int layer, int wanted, RowBuffer buffer) {
-        readLayer(layer, buffer.block());
-        return buffer.open(slots(), wanted, shape.cells());
-    }
-
-    @Override
-    public boolean mayHaveStrips() {
-        return mayHaveStrips;
-    }
-
-    @Override
-    public Slots slots() {
-        int visible = 0;
-        for (int frame : steps.frames()) {
-            visible |= 1 << frame;
-        }
-        return new Slots(steps.frameCount(), visible);
     }
 
     private int place(int cell) {

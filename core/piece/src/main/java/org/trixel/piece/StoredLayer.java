@@ -3,25 +3,28 @@ package org.trixel.piece;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.StoredFrames;
-import org.trixel.piece.codec.value.ValueBlock;
 
 /**
  * Implements {@link Layer} over a block that has been read and checksummed. It maps each visible step to its frame, and
  * leaves the decoding to a {@link FrameReader}.
  */
 final class StoredLayer implements Layer {
-    private final ValueBlock block;
+    private final FrameReader frames;
     private final int[] frameOfStep;
     private final int bytesHeld;
+    private final CellMask cells;
     private final BlockBounds blockBounds;
 
-    StoredLayer(PatchShape shape, VisibleSteps steps, BlockBuffer buffer, BlockBounds bounds) {
+    StoredLayer(PatchShape shape, VisibleSteps steps, BlockBuffer block, BlockBounds bounds) {
+        this.cells = shape.cells();
         this.blockBounds = bounds;
-        this.block = new ValueBlock(buffer, steps.frameCount(), shape.cells());
+        this.frames = new FrameReader(block, steps.frameCount(), shape.cells());
         this.frameOfStep = steps.frames();
-        this.bytesHeld = 2048 + block.bytesHeld();
+        this.bytesHeld = 2048 + block.capacity();
     }
 
     @Override
@@ -31,7 +34,9 @@ final class StoredLayer implements Layer {
 
     @Override
     public int verify(int step) {
-        return block.verifyValues(frameOfStep[step], blockBounds);
+        int length = at(step).verifyValues();
+        FrameBounds.verify(at(step), cells, blockBounds);
+        return length;
     }
 
     @Override
@@ -106,12 +111,12 @@ final class StoredLayer implements Layer {
 
     @Override
     public StoredFrames frames() {
-        return new StoredFrames(block.frames(), frameOfStep);
+        return new StoredFrames(frames, frameOfStep);
     }
 
     @Override
     public boolean hasOnlyWholeNumbers(int step) {
-        return block.frames().hasOnlyWholeNumbers(frameOfStep[step]);
+        return frames.hasOnlyWholeNumbers(frameOfStep[step]);
     }
 
     @Override
@@ -140,6 +145,6 @@ final class StoredLayer implements Layer {
     }
 
     private FrameReader at(int step) {
-        return block.at(frameOfStep[step]);
+        return frames.at(frameOfStep[step]);
     }
 }

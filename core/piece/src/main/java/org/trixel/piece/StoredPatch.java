@@ -40,16 +40,12 @@ abstract class StoredPatch {
     }
 
     public Layer layer(int layer, BlockBuffer buffer) {
-        readLayer(layer, buffer);
-        return new StoredLayer(entry.shape(), steps, buffer, bounds(layer));
-    }
-
-    void readLayer(int layer, BlockBuffer buffer) {
         int block = entry.shape().leadingBlocks() + layer;
         if (bytes instanceof PlannedBytes planned) {
             planned.plan(block);
         }
         entry.readBlock(bytes, block, buffer);
+        return new StoredLayer(entry.shape(), steps, buffer, bounds(layer));
     }
 
     public BlockBounds bounds(int layer) {

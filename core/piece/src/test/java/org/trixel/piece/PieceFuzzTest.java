@@ -120,7 +120,7 @@ class PieceFuzzTest {
         PieceBytes piece = PieceBytes.of(bytes);
         if (length >= 0
                 && length <= bytes.length - PieceHeader.PREFIX_BYTES
-                && LittleEndian.intAt(bytes, Integer.BYTES) >= PieceFormat.V4.number()) {
+                && LittleEndian.intAt(bytes, Integer.BYTES) == PieceFormat.V4.number()) {
             repairPages(bytes, PieceHeader.PREFIX_BYTES + length);
         }
         for (PatchEntry patch : PieceHeader.read(piece, bytes.length).patches()) {

@@ -17,7 +17,6 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.cut.Scenario;
@@ -151,8 +150,7 @@ class ReadPlanTest {
                 for (int layer = 0; layer < layers; layer++) {
                     float[] values = new float[cells];
                     IntStream.range(0, cells).forEach(cell -> values[cell] = 1 + random.nextInt(8000));
-                    blocks.add(ByteAlignedCodes.toBlock(
-                            List.of(encoder.encode(values, shape.cells())), shape.cells(), BlockStyle.PLAIN));
+                    blocks.add(ByteAlignedCodes.toBlock(List.of(encoder.encode(values, shape.cells())), shape.cells()));
                 }
                 writer.add(new EncodedPatch(true, shape, units, blocks));
             }

@@ -34,9 +34,9 @@ class StoredFormatTest {
             01 00 00 00 05 00 00 00 02 00 02 00 01 11 \
             08 0a 04 0a 01 01 01 0a 02 00 00 00 00 5c d7 8b 4e""");
 
-    /** Each line has a digest of cells and their piece: one of each geometry, or with each kind of differences or strips. */
+    /** Each line has a digest of cells and their piece: one of each geometry, or with each kind of differences. */
     @ParameterizedTest
-    @ValueSource(strings = {"format-3.txt", "format-4.txt", "format-5.txt"})
+    @ValueSource(strings = {"format-3.txt", "format-4.txt"})
     void keptPiecesAreReadAndWrittenAsTheyWere(String file) throws IOException {
         List<String> lines = Resources.readLines(Resources.getResource(getClass(), file), UTF_8);
         assertThat(lines).isNotEmpty();

@@ -53,15 +53,6 @@ public final class PartnerSteps {
         return times.length;
     }
 
-    /** Of the times of a patch that it was given. */
-    public int[] numbersOf(long[] stamps) {
-        int[] numbers = new int[stamps.length];
-        for (int step = 0, at = -1; step < numbers.length; step++) {
-            at = numbers[step] = numberOf(stamps[step], at + 1);
-        }
-        return numbers;
-    }
-
     int numberOf(long time, int guess) {
         return guess < times.length && times[guess] == time ? guess : Arrays.binarySearch(times, time);
     }
@@ -78,7 +69,7 @@ public final class PartnerSteps {
     }
 
     /** All eligible steps, in no order, or any {@code max} of them. */
-    public int[] eligibleFor(long time, int max) {
+    int[] eligibleFor(long time, int max) {
         int next = firstAfter(time);
         return IntStream.concat(eligibleFrom(time, next - 1, -1), eligibleFrom(time, next, 1))
                 .limit(max)

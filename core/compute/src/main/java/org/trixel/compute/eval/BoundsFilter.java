@@ -34,11 +34,6 @@ public final class BoundsFilter {
         return new BoundsFilter(job.where().filter(_ -> !needsAll).orElse(null), Expression.Value.DRIVER);
     }
 
-    /** For the patches of a join, or of the driver, and any condition. */
-    public static BoundsFilter of(Expression condition, int join) {
-        return new BoundsFilter(condition, join);
-    }
-
     /** For the patches of a join: it rules out those that no driving cell could pass with. */
     public static BoundsFilter ofPartners(Job job, int join) {
         return new BoundsFilter(job.where().orElse(null), join);

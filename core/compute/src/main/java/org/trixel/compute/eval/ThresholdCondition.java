@@ -41,7 +41,7 @@ public record ThresholdCondition(double limit, boolean holdsBelow) {
         return greatest < limit || least >= limit;
     }
 
-    public boolean holds(double value) {
+    boolean holds(double value) {
         return (value < limit) == holdsBelow;
     }
 

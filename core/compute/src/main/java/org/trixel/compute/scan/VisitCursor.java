@@ -117,15 +117,6 @@ public final class VisitCursor {
         return value.isSelectedPerVisit() ? selections.get(value.selection()).layerAt(inputs) : value.layer();
     }
 
-    /** The layer of each selection, all of which must be uniform; or {@link LayerSelection#NO_LAYER}. */
-    public int[] selectedLayers() {
-        int[] layers = new int[selections.size()];
-        for (int i = 0; i < layers.length; i++) {
-            layers[i] = selections.get(i).layerAt(inputs);
-        }
-        return layers;
-    }
-
     /** Whether every selection, all of which must be uniform, finds a layer. */
     public boolean findsAllLayers() {
         for (LayerSelection selection : selections) {

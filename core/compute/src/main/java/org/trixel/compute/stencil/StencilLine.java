@@ -10,7 +10,7 @@ import org.trixel.piece.GridPatch;
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 public record StencilLine(int row, int partnerRow, int[] from, int[] to) {
     /** A stencil with more is left to the general path. */
-    public static final int MAX_LINES = 4096;
+    static final int MAX_LINES = 4096;
 
     /** A canvas takes in the empty runs too, so they are put at a column that is near the others. */
     static StencilLine empty(int row, int partnerRow, int near) {

@@ -1,7 +1,5 @@
 package org.trixel.piece.codec;
 
-import java.util.Arrays;
-
 /**
  * A reusable buffer for reading and decompressing one block after another. It stays in the processor's cache, as fresh
  * arrays would not. Any reader of the buffer becomes invalid once the buffer takes the next block. Not thread-safe.
@@ -62,11 +60,6 @@ public final class BlockBuffer {
     public int[] scratch(int length) {
         scratch = scratch.length < length ? new int[length] : scratch;
         return scratch;
-    }
-
-    /** Returns the array if vectors can be loaded from anywhere before {@code end}, and otherwise a longer copy. */
-    public static byte[] withSpareBytes(byte[] bytes, int end) {
-        return bytes.length >= end + SPARE_BYTES ? bytes : Arrays.copyOf(bytes, end + SPARE_BYTES);
     }
 
     private static byte[] withRoom(byte[] bytes, int length) {

@@ -24,11 +24,6 @@ public final class ByteReader {
         return this;
     }
 
-    /** Another reader of what is left. */
-    public ByteReader copy() {
-        return new ByteReader(bytes, position, end);
-    }
-
     public int remaining() {
         return end - position;
     }

@@ -1,14 +1,11 @@
 package org.trixel.piece.codec;
 
-/** The formats of a piece that this release reads. It writes the last two. {@code docs/storage-format.md} describes them. */
+/** The formats of a piece that this release reads. It writes only the last. {@code docs/storage-format.md} describes both. */
 public enum PieceFormat {
     /** Blocks lie patch by patch. */
     V3(3),
     /** Blocks lie layer by layer, with their bounds, and may have differences. The directory has pages with boxes. */
-    V4(4),
-
-    /** As format 4, and some blocks have strips. */
-    V5(5);
+    V4(4);
 
     private final int number;
 
@@ -17,10 +14,10 @@ public enum PieceFormat {
     }
 
     public static PieceFormat numbered(int number) {
-        if (number < V3.number || number > V5.number) {
-            throw Corruption.found("it says it is of format %d, but this release reads formats 3 to 5", number);
+        if (number != V3.number && number != V4.number) {
+            throw Corruption.found("it says it is of format %d, but this release reads formats 3 and 4", number);
         }
-        return values()[number - V3.number];
+        return number == V3.number ? V3 : V4;
     }
 
     public int number() {

@@ -8,7 +8,6 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.value.FrameEncoder;
 
@@ -20,7 +19,7 @@ import org.trixel.piece.codec.value.FrameEncoder;
  * @param layers the number of values in a cell
  * @param copies how many times a cell is encoded, halo copies included, rounded down
  */
-record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLimits, BlockStyle style) {
+record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLimits, boolean wantsFewestBytes) {
     /** So that any patch fits in a piece with room to spare. */
     static final int MAX_PATCH_BYTES = Batch.MAX_PIECE_BYTES / 2;
 

@@ -15,7 +15,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.codec.BlockStyle;
 
 /**
  * Partitions the cells of one ingest by tile, and encodes them as {@link Batch}es of pieces, with the dataset's
@@ -41,27 +40,16 @@ public final class PieceCutter implements AutoCloseable {
      *     one layer as it is read. Without scratch space, it also bounds how many steps a patch can have.
      */
     public PieceCutter(Dataset dataset, Tiling tiling, long budgetBytes, Consumer<Batch> sink) {
-        this(dataset, tiling, budgetBytes, CutterLimits.NONE, BlockStyle.NEWEST, batch -> {
+        this(dataset, tiling, budgetBytes, CutterLimits.NONE, batch -> {
             // It is all on the heap, so it stays readable for as long as the sink keeps it.
             batch.close();
             sink.accept(batch);
         });
     }
 
-    /** For pieces that only this release will read. */
-    public PieceCutter(
-            Dataset dataset, Tiling tiling, long budgetBytes, CutterLimits cutterLimits, Consumer<Batch> sink) {
-        this(dataset, tiling, budgetBytes, cutterLimits, BlockStyle.NEWEST, sink);
-    }
-
     /** @param sink closes each batch when it has done with it */
     public PieceCutter(
-            Dataset dataset,
-            Tiling tiling,
-            long budgetBytes,
-            CutterLimits cutterLimits,
-            BlockStyle style,
-            Consumer<Batch> sink) {
+            Dataset dataset, Tiling tiling, long budgetBytes, CutterLimits cutterLimits, Consumer<Batch> sink) {
         this.dataset = dataset;
         this.units = new UnitList(dataset.schema());
         HaloCost cost = new HaloCost(dataset.schema(), dataset.ingestHalo(), tiling);
@@ -71,7 +59,7 @@ public final class PieceCutter implements AutoCloseable {
                 dataset.schema().layerCount(),
                 (int) cost.encodedCopies(),
                 cutterLimits,
-                style.withFewestBytes(dataset.tileSize() != TileSize.BASE));
+                dataset.tileSize() != TileSize.BASE);
         this.staging = new StagingArea(
                 budget, new BatchPlanner(budget, dataset.schema().isTimeless(), sink));
         this.unitCutter = newUnitCutter(tiling, budget);

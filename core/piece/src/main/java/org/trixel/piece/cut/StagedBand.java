@@ -148,7 +148,7 @@ final class StagedBand {
                             units,
                             frames,
                             positions,
-                            budget.style(),
+                            budget.wantsFewestBytes(),
                             OptionalInt.empty()));
                 }
             }

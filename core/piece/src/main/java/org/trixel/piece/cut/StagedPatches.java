@@ -11,7 +11,6 @@ import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PointShape;
 import org.trixel.piece.PointWriter;
 import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 
 /**
@@ -30,7 +29,7 @@ record StagedPatches(
         PatchSteps steps,
         List<SpooledRecords> frames,
         @Nullable SpooledRecords positions,
-        BlockStyle style,
+        boolean wantsFewestBytes,
         OptionalInt encodedBytes) {
     /** At least what a block adds to its frames and their lengths. */
     static final int BLOCK_BYTES = 64;
@@ -58,7 +57,8 @@ record StagedPatches(
     /** Encodes them once, only to learn their size. */
     StagedPatches measured(int layers) {
         int bytes = encode(layers).stream().mapToInt(EncodedPatch::size).sum();
-        return new StagedPatches(group, index, isOwned, steps, frames, positions, style, OptionalInt.of(bytes));
+        return new StagedPatches(
+                group, index, isOwned, steps, frames, positions, wantsFewestBytes, OptionalInt.of(bytes));
     }
 
     /** Reads the frames, and joins those of each patch and layer into a block. */
@@ -73,9 +73,7 @@ record StagedPatches(
             for (int layer = 0; layer < layers; layer++) {
                 int frame = patches.size() * layers + layer;
                 blocks.add(ByteAlignedCodes.toBlock(
-                        byStep.stream().map(step -> step.get(frame)).toList(),
-                        shape.cells(),
-                        style.forRectangles(positions == null)));
+                        byStep.stream().map(step -> step.get(frame)).toList(), shape.cells(), wantsFewestBytes));
             }
             patches.add(
                     shape instanceof PointShape ofPoints

@@ -32,7 +32,6 @@ import org.trixel.piece.PatchSteps;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.value.FrameSlicer;
 import org.trixel.testing.fixtures.ArraySource;
 
@@ -49,7 +48,7 @@ class DerivedPiecesAreVerifiedTest {
         assertOnlySoundCopiesPass(source -> {
             PieceCompactor compactor = new PieceCompactor();
             compactor.add(source, unit -> unit);
-            return compactor.toBytes(BlockStyle.PLAIN);
+            return compactor.toBytes();
         });
     }
 

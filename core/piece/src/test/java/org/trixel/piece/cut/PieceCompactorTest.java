@@ -31,7 +31,6 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.testing.fixtures.ArraySource;
 
 /** A compacted piece is compared with the pieces that went into it, and with a bulk ingest's. */
@@ -96,7 +95,7 @@ class PieceCompactorTest {
                     piecesOf(hourly, tile).stream(),
                     IntStream.range(0, hours.size()).boxed(),
                     (piece, hour) -> compactor.add(PieceBytes.of(piece), _ -> hour));
-            assertThat(compactor.toBytes(BlockStyle.PLAIN)).hasSameSizeAs(expected);
+            assertThat(compactor.toBytes()).hasSameSizeAs(expected);
         });
     }
 
@@ -120,7 +119,7 @@ class PieceCompactorTest {
                     PieceBytes.of(pieces.get(piece)),
                     unit -> leftOut.contains(first + unit) ? PieceCompactor.LEFT_OUT : first + unit);
         }
-        return compactor.toBytes(BlockStyle.PLAIN);
+        return compactor.toBytes();
     }
 
     private static List<Cell> cells(Scenario scenario, byte[] piece, IntPredicate units, boolean isOwned) {

@@ -20,7 +20,6 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
 import org.trixel.piece.codec.BlockBounds;
-import org.trixel.piece.codec.BlockStyle;
 
 /** Both formats hold the same cells, and so does whatever is derived from them. */
 class PieceFormatsTest {
@@ -50,7 +49,7 @@ class PieceFormatsTest {
         PieceCompactor compactor = new PieceCompactor();
         compactor.add(PieceBytes.of(stored), unit -> unit);
         List<byte[]> pieces = new ArrayList<>(List.of(
-                compactor.toBytes(BlockStyle.PLAIN),
+                compactor.toBytes(),
                 HaloSupplements.join(List.of(stored)),
                 PieceSplitter.to(child, source, dataset, dataset.halo(), scenario.tiling())));
         HaloSupplements.extract(source, dataset, child, new Halo(500_000_000, 0), scenario.tiling())
@@ -72,7 +71,7 @@ class PieceFormatsTest {
             (isOldFirst ? sources.reversed() : sources)
                     .forEach(piece -> compactor.add(PieceBytes.of(piece), unit -> unit));
 
-            assertThat(digestOf(compactor.toBytes(BlockStyle.PLAIN)))
+            assertThat(digestOf(compactor.toBytes()))
                     .isEqualTo(sources.stream()
                             .mapToLong(PieceFormatsTest::digestOf)
                             .sum());

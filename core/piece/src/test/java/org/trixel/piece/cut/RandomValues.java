@@ -1,7 +1,5 @@
 package org.trixel.piece.cut;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
@@ -34,54 +32,7 @@ public final class RandomValues {
     private RandomValues() {}
 
     public static LayerValues of(Random random, int count) {
-        return of(random, count, kind(random));
-    }
-
-    /** The steps of a field. As a rule they are of one kind and packing, and some have few values. */
-    public static List<LayerValues> steps(Random random, int steps, int count) {
-        long seed = random.nextLong();
-        DoubleSupplier usual = kind(random);
-        int others = random.nextInt(3) * random.nextInt(3);
-        return IntStream.range(0, steps)
-                .mapToObj(_ -> random.nextInt(8) < others
-                        ? of(random, count)
-                        : of(new Random(seed), count, random.nextInt(8) < others ? () -> 2 : usual))
-                .toList();
-    }
-
-    /** Waves with some noise: as they are, packed, in hundredths, or on another grid at each step as GRIB has them. */
-    public static List<LayerValues> smooth(Random random, int steps, int[] places, int columns) {
-        int kind = random.nextInt(5);
-        double mean = random.nextBoolean() ? 280 : 0;
-        double noise = Math.pow(10, -random.nextInt(5));
-        double unevenness = random.nextInt(3);
-        double coast = random.nextBoolean() ? 9 : random.nextDouble();
-        double drift = random.nextInt(2) * 0.1;
-        List<LayerValues> values = new ArrayList<>();
-        for (int step = 0; step < steps; step++) {
-            float[] stored = new float[places.length];
-            double origin = kind == 3 ? random.nextDouble() : 0;
-            double scale = noise * Math.exp(unevenness * Math.sin(step / 3.0));
-            for (int cell = 0; cell < places.length; cell++) {
-                int row = places[cell] / columns;
-                double wave = Math.sin(places[cell] % columns / 20.0 + drift * step) * Math.cos(row / 15.0);
-                double value = mean + 5 * wave + scale * random.nextGaussian();
-                stored[cell] = wave > coast
-                        ? Float.NaN
-                        : (float)
-                                switch (kind) {
-                                    case 0 -> value;
-                                    case 1 -> Math.rint(value * 50) - 9000;
-                                    case 2 -> Math.rint(value * 100) * 0.01 + 0.0;
-                                    default -> Math.rint(value * 4096) / 4096 + origin;
-                                };
-            }
-            values.add(new LayerValues.Floats(stored, kind == 1 ? new Packing(0.02, 180 + step / 24) : Packing.NONE));
-        }
-        return values;
-    }
-
-    private static LayerValues of(Random random, int count, DoubleSupplier next) {
+        DoubleSupplier next = kind(random);
         double zeros = new double[] {0, 0, 0.5, 0.87, 1}[random.nextInt(5)];
         double missing = new double[] {0, 0, 0.01, 0.5, 1}[random.nextInt(5)];
         int runLength = random.nextBoolean() ? 1 : 150;

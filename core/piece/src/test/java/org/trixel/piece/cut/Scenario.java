@@ -31,7 +31,6 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.testing.fixtures.ArraySource;
 
 /** A random ingest that leans to poles, the seam, trixel edges and bucket edges. */
@@ -73,44 +72,9 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
         return new Scenario(new Dataset("data", dataset.schema(), halo, Map.of()), tiling, budgetBytes, sources);
     }
 
-    /** A smooth field near where four trixels meet, with up to so many rows, twice as many columns, and steps. */
-    public static Scenario smooth(long seed, int size) {
-        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-        int rows = random.nextInt(size / 2, size);
-        int columns = random.nextInt(size, 2 * size);
-        RectilinearGrid grid = new RectilinearGrid(
-                IntStream.range(0, rows).map(row -> (row - 3) * DEGREE / 2).toArray(),
-                IntStream.range(0, columns)
-                        .map(column -> (column - 5) * DEGREE / 2)
-                        .toArray());
-        Schema schema = schema(grid, Schema.Timing.INSTANTS, 1);
-        List<IngestUnit.Step> steps = LongStream.range(0, random.nextInt(1, size))
-                .mapToObj(step -> IngestUnit.Step.at(step * HOUR_MILLIS))
-                .toList();
-        List<List<LayerValues>> values =
-                RandomValues.smooth(
-                                random,
-                                steps.size(),
-                                IntStream.range(0, rows * columns).toArray(),
-                                columns)
-                        .stream()
-                        .map(List::of)
-                        .toList();
-        Dataset dataset = new Dataset("data", schema, new Halo(100_000_000, HOUR_MILLIS), Map.of());
-        return new Scenario(
-                dataset,
-                new Tiling(2, 24 * HOUR_MILLIS),
-                50_000_000,
-                List.of(ArraySource.ofGrid(schema, steps, values)));
-    }
-
     public List<Batch> cut() {
-        return cut(BlockStyle.PLAIN);
-    }
-
-    public List<Batch> cut(BlockStyle style) {
         List<Batch> batches = new ArrayList<>();
-        PieceCutter cutter = new PieceCutter(dataset, tiling, budgetBytes, CutterLimits.NONE, style, batches::add);
+        PieceCutter cutter = new PieceCutter(dataset, tiling, budgetBytes, CutterLimits.NONE, batches::add);
         sources.forEach(cutter::add);
         cutter.finish();
         return batches;

@@ -28,7 +28,6 @@ import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.DuplexStream;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.piece.cut.ScratchSpace;
@@ -303,7 +302,6 @@ final class StreamingIngestService {
         IngestPipeline.Settings settings = new IngestPipeline.Settings(
                 memoryPlan.batchBytes(),
                 limitsOf(memoryPlan),
-                BlockStyle.of(catalog.view().format()),
                 memoryPlan.manifestBytes(),
                 pages.isPresent() ? PARCELS_IN_FLIGHT_OF_A_PART : PARCELS_IN_FLIGHT,
                 renewalPeriod,

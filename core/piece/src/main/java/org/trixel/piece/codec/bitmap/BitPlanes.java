@@ -28,15 +28,6 @@ public final class BitPlanes {
         return number ^ number >> 1;
     }
 
-    /** The set of the Gray codes of those classes of a set that so many planes can hold. */
-    public static int grayCodes(int classes, int count) {
-        int grayCodes = 0;
-        for (int left = classes & (1 << (1 << count)) - 1; left != 0; left &= left - 1) {
-            grayCodes |= 1 << grayCode(Integer.numberOfTrailingZeros(left));
-        }
-        return grayCodes;
-    }
-
     @SuppressWarnings("ReferenceEquality") // UNUSED is a sentinel.
     void read(ByteReader in, int planeCount, CellMask cells) {
         Corruption.check(planeCount <= MAX_PLANES, "a frame has too many planes");
@@ -65,13 +56,11 @@ public final class BitPlanes {
      * pass if {@code whenMissing} is all ones.
      */
     public void test(int classes, long[] missing, long whenMissing, long[] cells, long[] passing, int at) {
-        int grayCodes = grayCodes(classes, count);
+        int grayCodes = 0;
+        for (int left = classes & (1 << (1 << count)) - 1; left != 0; left &= left - 1) {
+            grayCodes |= 1 << grayCode(Integer.numberOfTrailingZeros(left));
+        }
         BitmapLoops.KERNELS.best().test(planes, count, grayCodes, missing, whenMissing, cells, passing, at);
-    }
-
-    /** One of the planes, valid until the next frame is read. Those beyond the frame's are empty. */
-    public long[] plane(int bit) {
-        return planes[bit];
     }
 
     /** No cell's class is larger. */

@@ -12,7 +12,7 @@ import org.trixel.piece.codec.LittleEndian;
  */
 public final class BitmapCodec {
     public static final int FORM_BITS = 2;
-    public static final int FORM_MASK = (1 << FORM_BITS) - 1;
+    static final int FORM_MASK = (1 << FORM_BITS) - 1;
 
     public static final int EMPTY = 0;
     static final int FULL = 1;
@@ -54,7 +54,7 @@ public final class BitmapCodec {
     }
 
     /** The reader must be that of a {@link ChecksummedBlock}. */
-    public static void read(ByteReader in, int form, CellMask cells, long[] bitmap) {
+    static void read(ByteReader in, int form, CellMask cells, long[] bitmap) {
         switch (form) {
             case EMPTY -> Arrays.fill(bitmap, 0);
             case FULL -> System.arraycopy(cells.words(), 0, bitmap, 0, BitStreams.WORDS);

@@ -5,10 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
@@ -21,9 +19,6 @@ public final class ByteAlignedCodes {
     /** More bytes have to be decompressed at every scan, so a good part of the stored ones must be saved. */
     private static final double WORTHWHILE_SHARE = 0.85;
 
-    /** Rain is zero in most cells, and is scanned for next to nothing there. So it is never predicted. */
-    private static final double MAX_SHARE_OF_ZEROS = 0.25;
-
     private static final int MAX_WIDTH = Integer.SIZE;
 
     /**
@@ -35,38 +30,26 @@ public final class ByteAlignedCodes {
 
     private ByteAlignedCodes() {}
 
-    /** As {@link FrameEncoder#toBlockParts}, with the codes padded, predicted or as they are, whichever is shortest. */
-    public static BlockParts toBlock(List<byte[]> frames, CellMask cells, BlockStyle style) {
-        BlockParts joined = FrameEncoder.toBlockParts(frames);
-        FrameReader stored = new FrameReader(joined.join(), frames.size(), cells);
-        Optional<BlockParts> widened =
-                ChecksummedBlock.isCompressed(joined) ? widenedIfShorter(joined, frames, stored) : Optional.empty();
-        return predictedIfShorter(frames, stored, widened.orElse(joined).length(), style)
+    /** As {@link FrameEncoder#toBlockParts}, with the codes padded, as {@link Differences} if those are on, or as they are, whichever is shortest. */
+    public static BlockParts toBlock(List<byte[]> frames, CellMask cells) {
+        return toBlock(frames, cells, /* wantsFewestBytes= */ false);
+    }
+
+    /** @param wantsFewestBytes for long tiles, whose scans are short anyway: it has {@link Differences} tried in any case */
+    public static BlockParts toBlock(List<byte[]> frames, CellMask cells, boolean wantsFewestBytes) {
+        boolean triesDifferences = wantsFewestBytes || WRITES_DIFFERENCES;
+        BlockParts block = FrameEncoder.toBlockParts(frames);
+        boolean isCompressed = ChecksummedBlock.isCompressed(block);
+        FrameReader stored = new FrameReader(block.join(), frames.size(), cells);
+        Optional<BlockParts> widened = isCompressed ? widenedIfShorter(block, frames, stored) : Optional.empty();
+        Optional<BlockParts> differenced = !triesDifferences
+                ? Optional.empty()
+                : DifferenceEncoder.ifShorter(
+                        frames, stored, cells, widened.orElse(block).length());
+        return differenced
                 .or(() -> widened)
                 .map(other -> other.withBounds(FrameBounds.ofBlock(other.join(), frames.size(), cells)))
-                .orElseGet(() -> joined.withBounds(FrameBounds.ofAll(stored, frames.size(), cells)));
-    }
-
-    private static Optional<BlockParts> predictedIfShorter(
-            List<byte[]> frames, FrameReader stored, int length, BlockStyle style) {
-        boolean wantsFewestBytes = style.wantsFewestBytes() || WRITES_DIFFERENCES;
-        if (!(wantsFewestBytes || style.allowsStrips()) || !isDense(stored)) {
-            return Optional.empty();
-        }
-        return style.allowsStrips()
-                ? StripWriter.ifShorter(stored, length, wantsFewestBytes)
-                : DifferenceEncoder.ifShorter(frames, stored, length);
-    }
-
-    private static boolean isDense(FrameReader stored) {
-        long present = 0;
-        long coded = 0;
-        for (int frame = 0; frame < stored.count(); frame++) {
-            present +=
-                    stored.cells().count() - (stored.at(frame).hasMissing() ? BitStreams.count(stored.missing()) : 0);
-            coded += stored.hasPlanes() ? 0 : stored.nonZeroCount();
-        }
-        return coded > 0 && coded >= (1 - MAX_SHARE_OF_ZEROS) * present;
+                .orElseGet(() -> block.withBounds(FrameBounds.ofAll(stored, frames.size(), cells)));
     }
 
     private static Optional<BlockParts> widenedIfShorter(BlockParts block, List<byte[]> frames, FrameReader stored) {

@@ -9,14 +9,19 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
- * Encodes a block again with {@link Differences}, if that saves enough to pay for expanding it at every scan.
+ * Encodes a block again with {@link Differences}, if that saves enough to pay for expanding it at every scan. It leaves
+ * sparse fields and masks alone, which scans take as they lie.
  */
 final class DifferenceEncoder {
     /** Of the bytes without differences. What it costs and gains: journal/decisions/differences.md. */
     private static final double WORTHWHILE_SHARE = 0.9;
+
+    /** Rain is zero in most cells, and is scanned for next to nothing there. */
+    private static final double MAX_SHARE_OF_ZEROS = 0.25;
 
     /** A shorter frame cannot save the bytes that differences begin with. */
     private static final int MIN_CELLS = 16;
@@ -37,11 +42,24 @@ final class DifferenceEncoder {
      * @param stored reads those frames
      * @param length that of the best block without differences
      */
-    static Optional<BlockParts> ifShorter(List<byte[]> frames, FrameReader stored, int length) {
+    static Optional<BlockParts> ifShorter(List<byte[]> frames, FrameReader stored, CellMask cells, int length) {
+        if (!isDense(stored, frames.size(), cells)) {
+            return Optional.empty();
+        }
         DifferenceEncoder encoder = Objects.requireNonNullElseGet(IDLE.poll(), DifferenceEncoder::new);
         Optional<BlockParts> block = encoder.encode(frames, stored, length);
         IDLE.add(encoder);
         return block;
+    }
+
+    private static boolean isDense(FrameReader stored, int frameCount, CellMask cells) {
+        long present = 0;
+        long coded = 0;
+        for (int frame = 0; frame < frameCount; frame++) {
+            present += cells.count() - (stored.at(frame).hasMissing() ? BitStreams.count(stored.missing()) : 0);
+            coded += stored.hasPlanes() ? 0 : stored.nonZeroCount();
+        }
+        return coded > 0 && coded >= (1 - MAX_SHARE_OF_ZEROS) * present;
     }
 
     private Optional<BlockParts> encode(List<byte[]> frames, FrameReader stored, int length) {

@@ -18,8 +18,9 @@ final class DifferencedBlock {
 
     private DifferencedBlock() {}
 
-    /** Takes the content of a block of either kind, and returns it plain. */
-    static ByteReader open(ByteReader in, BlockBuffer block, int frameCount, CellMask cells) {
+    /** Verifies a block of either kind, and returns its plain content. */
+    static ByteReader open(BlockBuffer block, int frameCount, CellMask cells) {
+        ByteReader in = ChecksummedBlock.open(block);
         int start = in.skip(0);
         int end = start + in.remaining();
         if (start == end || in.array()[start] != MARK) {

@@ -1,7 +1,6 @@
 package org.trixel.piece.codec.value;
 
 import org.trixel.piece.codec.BlockBounds;
-import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
@@ -11,7 +10,7 @@ public final class FrameBounds {
     private FrameBounds() {}
 
     public static BlockBounds ofBlock(byte[] block, int frameCount, CellMask cells) {
-        return new ValueBlock(new BlockBuffer(block), frameCount, cells).bounds();
+        return ofAll(new FrameReader(block, frameCount, cells), frameCount, cells);
     }
 
     static BlockBounds ofAll(FrameReader frames, int frameCount, CellMask cells) {

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ByteReader;
-import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
@@ -46,17 +45,7 @@ public final class FrameReader {
     }
 
     public FrameReader(BlockBuffer block, int frameCount, CellMask cells) {
-        this(ChecksummedBlock.open(block), block, frameCount, cells, -1);
-    }
-
-    /**
-     * @param content that of the block in the buffer
-     * @param wanted a bit for each frame that will be read. Strips are expanded only for those.
-     */
-    public FrameReader(ByteReader content, BlockBuffer block, int frameCount, CellMask cells, int wanted) {
-        in = BlockRows.reads(content)
-                ? StripExpander.expand(content, frameCount, cells, wanted, block)
-                : DifferencedBlock.open(content, block, frameCount, cells);
+        in = DifferencedBlock.open(block, frameCount, cells);
         int[] lengths = new int[frameCount];
         for (int frame = 0; frame < frameCount; frame++) {
             lengths[frame] = in.readCount();
@@ -106,10 +95,6 @@ public final class FrameReader {
     /** Of a frame that has planes. */
     int maxClass() {
         return requireNonNull(bitmaps.planes()).maxClass();
-    }
-
-    long[] plane(int bit) {
-        return requireNonNull(bitmaps.planes()).plane(bit);
     }
 
     /** How many of those bytes come before the header of its {@link #codes}. It must not have planes. */
@@ -199,11 +184,6 @@ public final class FrameReader {
         return bitmaps.hasNonZeros();
     }
 
-    /** Whether some cell is in neither bitmap. */
-    boolean hasZeros() {
-        return !hasOnlyNonZeros() && nonZeroCount() + (hasMissing() ? BitStreams.count(missing()) : 0) < cells.count();
-    }
-
     public boolean hasOnlyNonZeros() {
         return bitmaps.hasOnlyNonZeros();
     }
@@ -235,15 +215,6 @@ public final class FrameReader {
     /** The array that holds all the frames. */
     byte[] bytes() {
         return in.array();
-    }
-
-    /** The same, or a copy if vectors could not be loaded from its end. */
-    byte[] bytesWithRoom() {
-        return BlockBuffer.withSpareBytes(in.array(), starts[count()]);
-    }
-
-    int count() {
-        return starts.length - 1;
     }
 
     CellMask cells() {

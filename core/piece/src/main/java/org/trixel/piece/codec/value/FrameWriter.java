@@ -63,7 +63,9 @@ final class FrameWriter {
         int count = BitStreams.count(nonZero);
         int end = out.claim(0);
         PackedCodes codes = PackedCodes.read(new ByteReader(out.array(), valuesStart, end), count);
-        if (!codes.areClasses()) {
+        if (codes.width() + codes.shift() > BitPlanes.MAX_PLANES
+                || codes.base() < 0
+                || codes.codeOf(codes.largest()) >= BitPlanes.CLASSES) {
             return 0;
         }
         int planeCount = Long.SIZE - Long.numberOfLeadingZeros(codes.codeOf(codes.largest()));
@@ -79,7 +81,15 @@ final class FrameWriter {
     }
 
     private void findPlane(PackedCodes codes, int count, int bit) {
-        codes.findPlane(bit, count, byRank);
+        int offsets = 0;
+        for (int offset = 0; offset <= codes.largest(); offset++) {
+            offsets |= (BitPlanes.grayCode((int) codes.codeOf(offset)) >> bit & 1) << offset;
+        }
+        if (codes.areAllEqual()) {
+            Arrays.fill(byRank, -offsets);
+        } else {
+            codes.match(offsets, count, byRank);
+        }
         BitStreams.deposit(byRank, nonZero, plane);
     }
 }

@@ -1,12 +1,10 @@
 package org.trixel.piece.codec.value;
 
-import java.util.Arrays;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
-import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
@@ -194,24 +192,6 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
             }
             long earlier = stream[first >> 6] & (1L << first) - 1;
             stream[first >> 6] = earlier | Long.compress(found, highest) << first;
-        }
-    }
-
-    /** Whether every code up to the top is from 0 to 15. */
-    boolean areClasses() {
-        return width + shift <= BitPlanes.MAX_PLANES && base >= 0 && base < BitPlanes.CLASSES - (largest << shift);
-    }
-
-    /** Writes a stream of one bit of the Gray codes of such codes. */
-    void findPlane(int bit, int count, long[] stream) {
-        int offsets = 0;
-        for (int offset = 0; offset <= largest; offset++) {
-            offsets |= (BitPlanes.grayCode((int) codeOf(offset)) >> bit & 1) << offset;
-        }
-        if (areAllEqual()) {
-            Arrays.fill(stream, -offsets);
-        } else {
-            match(offsets, count, stream);
         }
     }
 

@@ -1,18 +1,16 @@
 package org.trixel.piece.codec.value;
 
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
-import org.trixel.piece.rows.Coding;
 
 /**
  * The grid that some float32 values were rounded to before they were saved: each is {@code (float) (offset + multiple *
- * step)}. Fields that came through GRIB are like that, with a step that is a power of two times a power of ten, or a
- * third in their daily means. The multiples take far fewer bits than the floats.
+ * step)}. Fields that came through GRIB are like that, with a step that is a power of two times a power of ten. The
+ * multiples take far fewer bits than the floats.
  */
 record Quantiser(double offset, double step) {
-    private static final double[] FACTORS = {1, 0.1, 0.01, 0.001, 1.0 / 3};
+    private static final double[] POWERS_OF_TEN = {1, 0.1, 0.01, 0.001};
 
     /** The least gap between neighbours may be a few steps. */
     private static final int MAX_HALVINGS = 2;
@@ -41,7 +39,7 @@ record Quantiser(double offset, double step) {
         double gap = Float.intBitsToFloat(gapBits);
         double minStep = ((double) greatest - least) / Math.min(maxSteps, MAX_MULTIPLE);
         for (int halvings = 0; halvings <= MAX_HALVINGS && gap > 0; halvings++) {
-            for (double power : FACTORS) {
+            for (double power : POWERS_OF_TEN) {
                 double step = Math.scalb(power, Math.getExponent(gap / power * Math.sqrt(2)) - halvings);
                 Quantiser found = !(step > minStep) ? null : withStep(step, smallest, numbers, count, multiples);
                 if (found != null) {
@@ -74,22 +72,6 @@ record Quantiser(double offset, double step) {
             return found.gives(numbers, count, multiples) ? found : null;
         }
         return found;
-    }
-
-    /** Writes the numbers' multiples, and returns whether those give them all back. */
-    boolean divides(float[] numbers, int count, int[] multiples) {
-        double perStep = 1 / step;
-        for (int i = 0; i < count; i++) {
-            multiples[i] = (int) Math.rint((numbers[i] - offset) * perStep);
-        }
-        return gives(numbers, count, multiples);
-    }
-
-    /** Its bounds are yet to be found. */
-    Coding toCoding(int slots) {
-        int zero = (int) Math.rint(-offset / step);
-        boolean isZero = Float.floatToRawIntBits(numberOf(zero)) == 0;
-        return new Coding(slots, Coding.Kind.STEPPED, step, offset, Packing.NONE, 0, 0, 0, isZero ? zero : 0);
     }
 
     private boolean gives(float[] numbers, int count, int[] multiples) {

@@ -2,7 +2,6 @@ package org.trixel.piece.codec.value;
 
 import java.util.Arrays;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.rows.Coding;
 
 /**
  * The lossless mappings from floating-point numbers to whole <i>codes</i> for {@link PackedCodes}, under which close
@@ -191,15 +190,6 @@ enum ValueCoding {
             return 1;
         }
         return Math.ulp(this == FLOAT32 ? toFloat(codes.base()) : toMultiple(Math.max(1, codes.base())));
-    }
-
-    Coding.Kind kind() {
-        return switch (this) {
-            case INTEGER -> Coding.Kind.WHOLE;
-            case BINARY_FRACTIONS, TENTHS, HUNDREDTHS, THOUSANDTHS, TEN_THOUSANDTHS -> Coding.Kind.STEPPED;
-            case FLOAT32 -> Coding.Kind.FLOAT;
-            case FLOAT64 -> Coding.Kind.DOUBLE;
-        };
     }
 
     double unit() {

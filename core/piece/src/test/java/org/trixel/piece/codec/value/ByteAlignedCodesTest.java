@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 class ByteAlignedCodesTest {
@@ -33,7 +32,7 @@ class ByteAlignedCodesTest {
                         new FrameEncoder(CellMask.MAX_CELLS).encode(new LayerValues.Doubles(step, packing), all, CELLS))
                 .toList();
 
-        byte[] block = ByteAlignedCodes.toBlock(frames, CELLS, BlockStyle.PLAIN).join();
+        byte[] block = ByteAlignedCodes.toBlock(frames, CELLS).join();
 
         assertThat(block.length).isLessThan(FrameEncoder.toBlock(frames).length);
         FrameReader stored = new FrameReader(block, steps.size(), CELLS);

@@ -16,7 +16,6 @@ import org.trixel.model.cells.Packing;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
@@ -46,9 +45,7 @@ class DifferencesTest {
             FrameEncoder encoder = new FrameEncoder(CellMask.MAX_CELLS);
             int[] all = IntStream.range(0, cells.count()).toArray();
             return ByteAlignedCodes.toBlock(
-                    steps.stream().map(step -> encoder.encode(step, all, cells)).toList(),
-                    cells,
-                    new BlockStyle(triesDifferences, false));
+                    steps.stream().map(step -> encoder.encode(step, all, cells)).toList(), cells, triesDifferences);
         }
     }
 

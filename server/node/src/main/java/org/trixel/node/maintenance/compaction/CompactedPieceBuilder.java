@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.StoredBatch;
-import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -24,7 +23,6 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
-import org.trixel.piece.codec.BlockStyle;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.BuildCompactedRequest;
@@ -116,9 +114,7 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
                 }
             }
         }
-        BlockStyle style = BlockStyle.of(catalog.view().format());
-        boolean isLong = catalog.view().tileMap().tilings().sizeOf(tile) != TileSize.BASE;
-        return Optional.of(compactor.toBytes(style.withFewestBytes(isLong)));
+        return Optional.of(compactor.toBytes(catalog.view().tileMap().tilings().sizeOf(tile)));
     }
 
     private List<Source> sourcesOf(List<CompactionSource> named) {
