@@ -15,8 +15,9 @@ Now each dataset has one of three nested sizes. [The track's note](long-tiles-tr
 - **Long tiles refuse long steps.** A step over three buckets has a second copy in a timeless tile. One of level 0 would have collided with the base's timeless tiles as soon as it was split.
   The automatic choice leaves threefold room, and a climatology gets base tiles.
 - **A mask chooses base tiles only if a long tile would gather over 67 million of its cells,** for the heap's sake. `HeavyPartners` then works as before. It was not merged with `ScanTiles`: it decides for each trixel and bucket, and `ScanTiles` for a job.
-- **A stage has no size of its own.** As a driver it takes the smallest tiles of its stored partners, or else those that it was made by. Monthly means of an hourly grid are therefore still read by base tiles.
-- **Running values keep the driver's tiles,** even where a partner is far heavier.
+- **A stage has no pieces, so any tiles will do.** As a driver it takes the smallest tiles of its stored partners, or else those that a dataset like it would get. That gain was not timed.
+  A scan holds all that its tile reads of stages, so the merger takes smaller tiles if that would be over 8 million values. The first version forgot this; it was found by reading, and no test has a stage that large.
+- **Running values go by the driver's tiles or smaller ones,** since they are dealt out by its trixels.
 
 ## A feed
 
@@ -28,7 +29,35 @@ The result has the bulk load's pieces, and 0.9% more bytes in the test. Batches 
 The prototype had no network, and put a first join at half of today's time. On five nodes it took **five times** today's: 31 processor seconds for 195 MB in 12,000 pieces, each with one or two calls of its own.
 Eight calls side by side did not help, since the cost was processor time. `ReadPages` now takes 32 pieces at once, and gives a small piece whole.
 
-FIGURES
+## Figures
+
+The series are synthetic float32, shuffled and deflated at level 4: a smooth field that wanders, with noise of 0.05 K. They were made after the design, and nothing was tuned to them. One site of five nodes with one processor each
+served a Python client, with `reuse: false` and without the start-up cache. **The machine's 32 cores were under a load of 40 to 160, and the rivals ran one after the other, not in turn.** So the times show only large differences.
+Each is the median of the later half of 8 to 12 runs. xarray's is its second run, with the file in the page cache, and was not held to the same cores.
+
+| series | files, MB | one copy over them | mean map, s; xarray's | an area's series | anomalies |
+|---|---|---|---|---|---|
+| Monthly 2°, 100 years, masked | 35 | 0.94 | 0.27; 0.51 | 0.17; 0.81 | 0.93; 17 |
+| Daily 1.5°, 10 years | 247 | 0.93 | 0.40; 2.2 | 0.25; 1.6 | 1.7; 5.2 |
+| 6-hourly 1.25°, 1 year | 140 | 0.94 | 0.22; 1.2 | 0.10; 0.88 | 0.90; 3.1 |
+| Regional daily 0.25°, 20 years, masked | 116 | 0.85 | 0.22; 1.7 | 0.59; 1.4 | 0.82; 6.5 |
+
+With base tiles, a year of the first three took 4.6, 1.5 and 1.4 of its files. **The aim of 0.9 is missed on three of the four.** xarray's 17 s is probably the load's doing. An earlier run gave 0.7 s, so the century's anomalies are not shown to beat it.
+
+A join is a 2° map of the mean difference, by `cell`. Each pair is seconds with a long side, and then with base tiles alone, in this release. *Fine* is 6-hourly 0.5° over 64 days, with base tiles, and *old* is the 6-hourly series with base tiles.
+
+| driver, partner | the side that stays | a repeat | the first time |
+|---|---|---|---|
+| old, daily | long | 0.71; 1.20 | 0.23; 1.33 and 0.24; 1.15, on three nodes over three months |
+| daily, old | long | 0.69; 0.95 | |
+| 6-hourly, daily, both long | both | 0.31; 1.20 | 0.28; 1.77 |
+| fine, monthly | base | 0.67; 0.65 | 1.47; 1.51 |
+| daily with base tiles, monthly | base | **1.45; 1.07** | **1.69; 0.83** |
+| fine, daily | base | **0.76; 0.52** | **2.15; 0.52** |
+| daily, fine | base | **0.76; 0.39** | **1.22; 0.29** |
+
+First times include compiling, which the last two rows' controls had been spared. In the first row it was the control that read from the disk first, and on three nodes only a third of the pieces move.
+**Gathering meets the aims, and staying at base tiles misses them,** as the prototype foretold. In a profile of *fine, daily*, expanding differences took 6% and gathering 7%. In *daily, fine*, cutting took 15%. That explains only a part of the gap.
 
 ## Tests
 

@@ -10,6 +10,7 @@ from harness.cluster import Cluster
 from harness.files import write_grid
 from harness.known import load
 
+TILE_SIZE = "base"  # With long tiles, this result would be cut in space and not in time.
 DAYS = 12
 JOB = {
     "from": "rain",
