@@ -22,7 +22,7 @@ In a prototype, two of 24 nodes were frozen under ten small jobs a second:
 | An allowance of bytes in each request, and a refused attempt is asked again with more. | The refusal comes from deep within a fetch of halos, after some tiles have been answered. Each caller would need a new kind of retry. Not built. |
 | **An attempt asks its caller before its first byte between sites** (`Allowance`). | Chosen. The caller asks its own caller first, and grants only while it still waits for the attempt. Nothing is repeated, and the first crossing costs one round trip within the site for each level. |
 
-The check is in `JobTrafficCounter`, through which every message of a job leaves, so there is no list. Any call that takes no attempt's number counts as a crossing. An earlier release would ignore the number, so this begins with format 9.
+The check is in `JobTrafficCounter`, through which every message of a job leaves, so there is no list. Any call that takes no attempt's number counts as a crossing, so a join that reads pages or halos from a neighbour may still wait for a tally. An earlier release would ignore the number, so this begins with format 9.
 
 **The cost.** `within_site` and `bytes_read` may lack an overtaken node's last work, in jobs of any size.
 
