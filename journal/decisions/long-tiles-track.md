@@ -89,6 +89,7 @@ Swaths, and hourly or unknown steps, keep the base. So all coarse daily and 6-ho
    from tiles of any size. It needs a size for each batch instead of each dataset (`isGathered`, `tilingOf`, the bucket statistics), and a compaction whose sources are at other holders. That is a change to copies, with its own races.
 4. **A sample of one step without bounds gets base tiles,** as a folder of daily snapshots does. `dataset create` could look at a second file.
 5. **The choice of the side** (`ScanTiles.heaviest`) goes by whole datasets' bytes, not by the layers read, and its factor of 16 is reasoned, not tuned. It was not timed on a site of 60.
+   `CrossSiteEstimator` samples only the driver's tiles, so `explain` says 0 if a site lacks only a partner's tile of another size. The limit still holds as the job runs.
 6. **Pages of small pieces** take 16 KiB each in the cache on disk, and `SitePieces.doubt` still clears all of it.
 7. **Summaries** of a whole tile are lost with any change in its 64 or 1,024 days. Those of single days are not.
 8. **Tests.** `TRIXEL_CHAOS_TILES` mixes sizes in a chaos run, which the suite does not do. No schedule aims at compaction between two reads of pages, or at a node that misses `upgrade finalize` and then sweeps.

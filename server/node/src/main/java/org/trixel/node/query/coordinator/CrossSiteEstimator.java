@@ -202,7 +202,7 @@ final class CrossSiteEstimator {
     /** The tile, and the rest of any larger trixel by which it is joined. */
     private List<Tile> scannedTogether(JobPlan plan, Tile tile) {
         OptionalInt level = OneSitePolicy.coarsestLevel(plan);
-        if (level.isEmpty()) {
+        if (level.isEmpty() || level.getAsInt() >= plan.tiling().level()) {
             return List.of(tile);
         }
         YieldPoint.offer();

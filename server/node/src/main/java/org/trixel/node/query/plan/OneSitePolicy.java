@@ -1,9 +1,13 @@
 package org.trixel.node.query.plan;
 
+import com.google.common.collect.Comparators;
 import java.util.OptionalInt;
 import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.job.join.Match;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.TileSize;
+import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -37,8 +41,17 @@ public final class OneSitePolicy {
                 .filter(join -> !TimelessPlacement.isSmall(join.dataset().schema())
                         && plan.planOf(join.dataset()).isEmpty())
                 .mapToInt(join -> join.match() instanceof Match.InTrixel match ? match.level() : Integer.MAX_VALUE)
-                .filter(level -> level < plan.tiling().level())
+                .filter(level -> level < finestTiling(plan).level())
                 .min();
+    }
+
+    /** A merger may scan by the tiles of any dataset that the job reads, and the smallest give the thinnest partials. */
+    private static Tiling finestTiling(JobPlan plan) {
+        TileSize finest = plan.storedDatasets()
+                .filter(dataset -> !TimelessPlacement.isSmall(dataset.schema()))
+                .map(Dataset::tileSize)
+                .reduce(plan.driverSize(), Comparators::min);
+        return plan.tilings().of(finest);
     }
 
     private static boolean hasThinPartials(JobPlan plan) {
@@ -53,7 +66,7 @@ public final class OneSitePolicy {
     /** An hour of the day is in every bucket, and a day of the year in one bucket a year. */
     public static double bucketsOfAGroup(JobPlan plan) {
         TimeGroups periods = plan.job().grouping().time();
-        long bucketMillis = plan.tiling().bucketMillis();
+        long bucketMillis = finestTiling(plan).bucketMillis();
         TimeRange range = periods.range();
         TimeRange stretch = periods.stretchAround(range.start() + (range.end() - range.start()) / 2);
         double millis = (double) (range.end() - range.start());
