@@ -31,7 +31,7 @@ cores() {
 # How much runs at once (testing/e2e/harness/room.py). A federation of 15 nodes takes 18 shares: 3.6 cores and 10 GiB.
 # A fifth of the cores is left as slack.
 test_shares() {
-    local by_cores=$(($(cores) * ${shares_of_two_cores:-8} / 2)) by_memory=$(($(memory_gib) * 18 / 10))
+    local by_cores=$(($(cores) * 4)) by_memory=$(($(memory_gib) * 18 / 10))
     echo "${TRIXEL_TEST_SHARES:-$((by_cores < by_memory ? by_cores : by_memory))}"
 }
 
@@ -126,8 +126,7 @@ test_faults() {
     sync
     # There are six cores for each, and nothing else runs.
     shares_a_worker=25 step "Tests with bounds on time" run_scheduled -m '' --part timed
-    # These wait much of the time, so a tenth of the cores is slack enough.
-    shares_of_two_cores=9 step "Fault tests" run_scheduled -m '' --part faults
+    step "Fault tests" run_scheduled -m '' --part faults
 }
 
 # The checks for every edit. None starts a federation or needs the launcher's build, so Python runs beside Java.

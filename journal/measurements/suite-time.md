@@ -160,5 +160,6 @@ The timed pass ends with `test_timeouts.py`, while most cores idle. The longest 
 ## On a slower machine
 
 Another machine of 32 cores took 4,985 s for `.ci/run`, of the 5,400 allowed: 1,623 for `./trixel test`, 185 for builds, 818 for the timed pass and 2,359 for the fault tests.
-The last two used 20% and 55% of the cores. So the timed pass now runs five tests at once for four, and the fault tests have four and a half shares a core for four.
-That is a change of capacity, and no test's limit, workload or seed changed. The builds' files are synced before the timed pass, since [slow syncs](../bugs/slow-votes.md) probably failed two of its tests.
+The last two used 20% and 55% of the cores. So the timed pass now runs five tests at once for four.
+We also tried four and a half shares a core for the fault tests, but that left no core idle here, so they keep four.
+It is a change of capacity, and no test's limit, workload or seed changed. The builds' files are synced before the timed pass, since [slow syncs](../bugs/slow-votes.md) probably failed two of its tests.
