@@ -53,13 +53,60 @@ Groups are likewise checked against a job's own periods, cycles and new grids, a
 
 | expressions | xarray's answer | on the nodes | wrong |
 |---|---|---|---|
-| The 58 that the design was made for | 58 | 55 | 0 |
+| The 58 that the design was made for | 58 | 56 | 0 |
 | 84 others, written afterwards, at their first run | not run | 55 at most | 0 |
 | The same, once the kinds of gap were mended | not run | 78 | 0 |
 
-The three that fetch cells are a user's own function and two on a swath's rows. Gap filling counts as on the nodes only by the quadratic job, which is refused on large data.
+The two that fetch cells are a user's own function, and a model along a track. Gap filling counts as on the nodes only by the quadratic job, which is refused on large data.
 xclim's heat waves, TX90p, SPI, growing degree days, dry days and Rx5day give the same as on files. Four run without a cell, and TX90p's percentiles fetch them.
 
 ## Speed
 
-Not yet measured.
+**The target is missed.** Each expression was to be as quick as xarray from files, and their median three times as quick. The median is 0.17 times, and 3 of 34 are as quick.
+The client is not the cause. Building an expression took at most 0.09 s on ten years of days, and a mean by day of the year 0.01 s, where the prototype took 1.2 s on three.
+
+These are processor seconds from one run each of `testing/bench/python/everyday.py`, at 50 million cells and not the target's 200. One node had 2 processors and long tiles,
+and no reuse. xarray read uncompressed float32 from the page cache. The machine's load was 25 to 60 on 32 cores, and the node's figures include its JIT. So take only the order from them.
+
+| expression | client | node | xarray | xarray's time over ours |
+|---|---|---|---|---|
+| gradient | 0.23 | 19.3 | 0.27 | 0.01 |
+| integral | 0.12 | 12.0 | 0.31 | 0.03 |
+| diff | 0.07 | 9.2 | 0.42 | 0.05 |
+| no skipping | 0.25 | 2.4 | 0.15 | 0.06 |
+| five days | 0.20 | 16.1 | 0.95 | 0.06 |
+| lagged correlation | 0.35 | 34.2 | 2.44 | 0.07 |
+| any | 0.04 | 2.0 | 0.15 | 0.07 |
+| eddies | 0.05 | 4.5 | 0.35 | 0.08 |
+| coarsen | 0.08 | 6.0 | 0.47 | 0.08 |
+| day of the maximum | 0.09 | 8.1 | 0.71 | 0.09 |
+| static mask | 0.04 | 2.1 | 0.25 | 0.12 |
+| model less obs | 0.04 | 3.2 | 0.39 | 0.12 |
+| water years | 0.06 | 1.6 | 0.21 | 0.13 |
+| summer days | 0.04 | 0.9 | 0.13 | 0.13 |
+| anomaly | 0.11 | 4.7 | 0.68 | 0.14 |
+| zones | 0.12 | 5.2 | 0.87 | 0.16 |
+| thirty days | 0.39 | 16.3 | 2.80 | 0.17 |
+| less the mean | 0.05 | 4.8 | 0.86 | 0.18 |
+| degree days | 0.05 | 1.4 | 0.29 | 0.20 |
+| days of the year | 0.46 | 4.4 | 0.96 | 0.20 |
+| quantiles | 0.75 | 103.4 | 23.52 | 0.23 |
+| xr.where | 0.03 | 2.0 | 0.50 | 0.25 |
+| month ends | 0.19 | 1.6 | 0.46 | 0.25 |
+| trend | 0.08 | 5.6 | 1.54 | 0.27 |
+| correlation with an index | 0.32 | 16.5 | 4.78 | 0.28 |
+| map of years | 0.11 | 1.8 | 0.58 | 0.31 |
+| seasons | 0.05 | 1.3 | 0.42 | 0.32 |
+| weighted | 0.04 | 1.1 | 0.42 | 0.37 |
+| dry spell | 0.07 | 7.7 | 3.48 | 0.45 |
+| by a level's label | 0.02 | 0.9 | 0.55 | 0.59 |
+| time mean | 0.03 | 1.8 | 1.66 | 0.93 |
+| between levels | 0.05 | 0.6 | 0.68 | 1.06 |
+| bins | 0.08 | 5.4 | 29.33 | 5.32 |
+| stations | 0.03 | 0.4 | 3.00 | 6.98 |
+
+- A plain mean takes the node 35 ns a cell, and xarray's own simplest take 3 to 10. So the scan itself must be several times quicker before any spelling can meet the target.
+- Offset joins and running values cost 150 to 400 ns a cell. Three quantiles cost 2,000.
+- The 31-day mean first took 240 s, as two `window` joins. As 31 running values it takes 16 s. Windows that skip gaps, or have over 61 steps, still use the joins.
+- The client could still save passes: `xr.corr` makes a stage of its means, `idxmax` one of its gaps, and `skipna=False` adds an aggregate.
+- The client's memory was not measured. It holds labels and reduced values only.

@@ -48,9 +48,10 @@ def as_driver(placed: Placed, argument: Node, pooled: Collection[int]) -> Driver
             unfit.add(name)
         else:
             taken[axes[0]] = name
-    cells = math.prod(len(used(own)) for name, own in labels.items() if name not in unfit)
+    cells = math.prod(len(used(own)) + np.isnan(own).sum() for name, own in labels.items() if name not in unfit)
     source = placed.query.on_cells()[0].source
-    latest = np.nanmax(labels["time"], initial=-np.inf) if "time" in labels else 0
+    # The view that is furthest ahead drives, since a job can look only back.
+    latest = np.nanmin(labels["time"], initial=np.inf) if "time" in labels and "time" not in unfit else -np.inf
     is_whole = not any(np.isnan(each).any() for each in placed.labels.values())
     return Driver(placed, labels, frozenset(unfit), (cells, -len(unfit), isinstance(source, Stored), latest, is_whole))
 

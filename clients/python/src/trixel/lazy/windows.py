@@ -12,7 +12,7 @@ from trixel.lazy.cellwise import astype, cellwise, where
 from trixel.lazy.graph import UNUSED, Node, Windowed
 from trixel.lazy.moves import shifted
 
-# A window of time is a formula up to this many steps, and a join beyond.
+# A window of time that skips gaps is a formula up to this many steps, and a join beyond.
 _FEW_STEPS = 8
 
 
@@ -40,7 +40,7 @@ def rolling_reduction(
         is_simple
         and is_of_time
         and first.after in (0, first.before)
-        and (size > _FEW_STEPS or (first.after and least < size))
+        and (size > reductions.MAX_TERMS or (least < size and (first.after or size > _FEW_STEPS)))
     ):
         count, found = (
             graph.whole(Windowed(x.shape, x.dtype, (x,), each, *first, least < size))
