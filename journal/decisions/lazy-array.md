@@ -55,7 +55,7 @@ Groups are likewise checked against a job's own periods, cycles and new grids, a
 |---|---|---|---|
 | The 58 that the design was made for | 58 | 56 | 0 |
 | 84 others, written afterwards, at their first run | not run | 55 at most | 0 |
-| The same, once the kinds of gap were mended | not run | 78 | 0 |
+| The same, once the kinds of gap were mended, from several runs | not run | 78 | 0 |
 
 The two that fetch cells are a user's own function, and a model along a track. Gap filling counts as on the nodes only by the quadratic job, which is refused on large data.
 xclim's heat waves, TX90p, SPI, growing degree days, dry days and Rx5day give the same as on files. Four run without a cell, and TX90p's percentiles fetch them.

@@ -62,8 +62,11 @@ def in_stages(table: Local, driver: drivers.Driver, origin: Source) -> Node | No
     if table.values.size > _MAX_ENTRIES or (rows := _ENTRIES_A_STAGE // (table.values.size // shape[axis])) < 1:
         return None
     result: Node = graph.broadcast(graph.local(np.zeros((), table.dtype)), table.shape)
-    for start in range(0, shape[axis], rows):
-        places = np.arange(start, min(start + rows, shape[axis]))
+    everywhere = np.arange(shape[axis])
+    unvisited = [np.isnan(each).ravel() for each in driver.labels.values() if varying(each) == [axis]]
+    visited = everywhere[~np.any([everywhere < 0, *unvisited], axis=0)]
+    for start in range(0, len(visited), rows):
+        places = visited[start : start + rows]
         values, labels = table.values.take(places, axis), {}
         for name, own in (driver.placed.labels | driver.labels).items():
             if name in driver.labels and (axes := varying(own)) and {*axes} <= {*varying(table.values)}:
@@ -75,8 +78,8 @@ def in_stages(table: Local, driver: drivers.Driver, origin: Source) -> Node | No
         cells = Source(values.shape, np.dtype(float), origin.catalog, driver.placed._replace(labels=labels, gaps=None))
         nothing = cellwise(np.multiply, cellwise(np.isnan, graph.whole(cells)), 0.0)
         stage = graph.whole(graph.each_alone(cellwise(np.add, nothing, Local(values.shape, table.dtype, values))))
-        is_inside = np.isin(everywhere := np.arange(shape[axis]), places)
-        part = graph.take_along(stage, np.where(is_inside, everywhere - start, graph.UNUSED), axis)
+        is_inside = np.isin(everywhere, places)
+        part = graph.take_along(stage, np.where(is_inside, places.searchsorted(everywhere), graph.UNUSED), axis)
         result = where(along(is_inside, axis, ndim), astype(graph.broadcast(part, table.shape), table.dtype), result)
     return result
 
