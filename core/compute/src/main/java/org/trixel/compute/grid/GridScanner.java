@@ -1,6 +1,10 @@
 package org.trixel.compute.grid;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -15,6 +19,7 @@ import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerScratch;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.BoundsFilter;
+import org.trixel.compute.groups.QuantileSettler;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.PatchPruner;
@@ -45,6 +50,9 @@ public final class GridScanner implements TileScanner {
     /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
     public static final long LAYOUT_BYTES = 2 << 20;
 
+    private static final Comparator<PatchFootprint> ROW_BY_ROW =
+            Comparator.comparingInt(PatchFootprint::firstRow).thenComparingInt(PatchFootprint::firstColumn);
+
     private final Job job;
     private final ScanState state;
     private final PatchPruner patchPruner;
@@ -57,7 +65,7 @@ public final class GridScanner implements TileScanner {
 
     private final VisitCursor visit;
     private final Supplier<PlainScanner> plain;
-    private final Optional<WholeGroups> wholeGroups;
+    private final Optional<QuantileSettler> settler;
     private final GridStep at;
     private final RectangleAxes axes;
     private final PartnerScratch partnerScratch = new PartnerScratch();
@@ -104,7 +112,7 @@ public final class GridScanner implements TileScanner {
                 .anyMatch(VisitCursor::readsTime);
         axes = new RectangleAxes(job, state.chunk());
         visit = new VisitCursor(job, state.chunk());
-        wholeGroups = WholeGroups.of(job, state);
+        settler = QuantileSettler.of(state);
         at = new GridStep(job, visit);
         plain = Suppliers.memoize(() -> new PlainScanner(job, state));
     }
@@ -130,20 +138,27 @@ public final class GridScanner implements TileScanner {
             List<PartnerGrid> partners = job.joins().stream()
                     .map(join -> new PartnerGrid(job, join, tile, partnerScratch))
                     .toList();
-            wholeGroups.ifPresent(groups -> groups.enterTile(tile.tile().period(), stacks.keySet()));
+            settler.ifPresent(QuantileSettler::enterTile);
             List<Patch> declined = new ArrayList<>();
-            stacks.forEach((footprint, stack) -> {
+            PeekingIterator<PatchFootprint> footprints = Iterators.peekingIterator(
+                    stacks.keySet().stream().sorted(ROW_BY_ROW).iterator());
+            while (footprints.hasNext()) {
+                PatchFootprint footprint = footprints.next();
+                List<Patch> stack = requireNonNull(stacks.get(footprint));
                 if (!tryToScan(footprint, stack, partners)) {
                     declined.addAll(stack);
                 }
-            });
-            wholeGroups.ifPresent(WholeGroups::leaveTile);
+                if (declined.isEmpty() && (!footprints.hasNext() || ROW_BY_ROW.compare(footprint, footprints.peek()) < 0)) {
+                    settler.ifPresent(quantiles -> quantiles.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
+                }
+            }
             schedules.clear();
             at.leaveTile();
             partnerScratch.leaveTile();
             if (!declined.isEmpty()) {
                 plain.get().scan(new TileInput(tile.tile(), declined, tile.partners(), tile.summaries()));
             }
+            settler.ifPresent(QuantileSettler::leaveTile);
         }
     }
 
@@ -157,7 +172,6 @@ public final class GridScanner implements TileScanner {
         GridLayout layout = layouts.get(footprint, this::layOut);
         if (layout.partners().areComplete()) {
             scan(layout, stack, partners);
-            wholeGroups.ifPresent(groups -> groups.leave(layout));
         }
         return layout.partners().areComplete();
     }
@@ -230,9 +244,6 @@ public final class GridScanner implements TileScanner {
         if (nextPeriod != period || nextCategory != category) {
             pipeline.flush(at.layout());
             router.enter(at.layout().localGroups(), nextPeriod, nextCategory);
-            if (wholeGroups.isPresent() && nextPeriod != PeriodFinder.OUTSIDE) {
-                wholeGroups.get().enterPeriod(nextPeriod);
-            }
             period = nextPeriod;
             category = nextCategory;
         }
