@@ -31,13 +31,13 @@ Each triple is release 0.3.0; then with pages, and finishers that have no branch
 - **Pages gain nothing by themselves.** That was a wrong guess: writing a partial became about 15% slower, since a page is about half full at a trixel's edge. They stay because a page's whole groups are one AND, its keys are one mask, and the table is simpler.
 - **Finishers without branches** took 14 to 47% off finishing. Empty and dry groups come in no order.
 - **Finishing at the holder** takes 41 to 65% off the partials' bytes. The merger's own work, which is merging and finishing, falls by 20% for the main job and by 40 to 60% for the others where groups are whole.
-  The processor time of all three phases falls by 0 to 37%, since for a mean the work mostly moves.
+  The processor time of all three phases is level for the main job, and falls by 7 to 37% for the others, since for a mean the work mostly moves.
 
 A group is whole if the footprints of one tile's patches cover its cells, and the tile's times hold its period. Two other rules were weighed, and not built. Testing a group's box against the trixel's planes
 misses the cells at the edge of a map by cell, which would cost their quantiles another pass. Counting places, as quantiles did, needs the help of each scanner, whereas footprints serve them all, regridding included.
 The merger fails the job if a finished group comes twice, or has cells elsewhere. A holder at another site sends states, since the bytes between sites were estimated so.
 
-The profile is flat: a finished group takes some 27 passes of about 1 ns. Memory would allow about 5 ns in all. What is left to try:
+The profile is flat: a finished group takes some 27 passes of about 1 ns. By our estimate memory would allow about 5 ns in all. What is left to try:
 
 - The merger still zeroes a state for every group, though few are used. It could keep the finished sections as they came, and decode them into blocks on many threads.
 - Vector loops over whole pages. C2 did not vectorise our loops that mix widths or reduce.
@@ -71,7 +71,7 @@ The engine still lists a quantile's values as doubles, and then as keys. Selecti
 
 ## Regridding and running values in the row engine: it lost
 
-Commit 074aac4c has both, exact in the random tests, with `series` deleted: about 650 lines for 1,400. Regridding walks a patch once for each *layer* of its weights, in which a cell has at most one target.
+Commit 074aac4c has both, exact in the random tests, with `series` deleted: 745 lines for 1,365. Regridding walks a patch once for each *layer* of its weights, in which a cell has at most one target.
 Running values advance through a line's steps, and are then a leaf of formulas. These are the scans' milliseconds, with `series` reading frames and the engine strips.
 
 | | tiles of 32 steps: `series`; the engine | tiles of 4 steps |
