@@ -63,8 +63,6 @@ public final class ScanState {
         }
     }
 
-    private static final int MIN_GROUPS_TO_FINISH = 512;
-
     private final Job job;
     private final Chunk chunk;
     private final QuantileQuery quantileQuery;
@@ -80,7 +78,7 @@ public final class ScanState {
 
     private final CellCounts cellCounts;
     private final GroupTable groups;
-    private final Optional<WholeGroupFinder> wholeGroups;
+    private Optional<WholeGroupFinder> wholeGroups;
     private final Supplier<EntryEvaluator> evaluator;
     private final boolean isMergerAtSite;
     private boolean finishesGroups;
@@ -126,8 +124,7 @@ public final class ScanState {
                 quantileQuery.isFirst() && !chunk.isSparse(),
                 plan.bytesPerGroup(),
                 capacity -> states().forEach(state -> state.grow(capacity)));
-        boolean mayGain = quantiles > 0 || chunk.spaceCount() >= MIN_GROUPS_TO_FINISH;
-        wholeGroups = quantileQuery.isFirst() && mayGain ? WholeGroupFinder.of(job, chunk) : Optional.empty();
+        wholeGroups = firstPassQuantiles.isEmpty() ? Optional.empty() : WholeGroupFinder.of(job, chunk);
         evaluator = Suppliers.memoize(
                 () -> aggregates.evaluator(job, Lists.transform(firstPassQuantiles, quantile -> quantile::answer)));
         clearGroups();
@@ -169,16 +166,17 @@ public final class ScanState {
     public void finishWholeGroups() {
         finishesGroups = isMergerAtSite
                 && (long) Double.BYTES * job.entries().size() <= new StatePlan(job.aggregates()).bytesPerGroup();
+        if (finishesGroups && wholeGroups.isEmpty() && quantileQuery.isFirst() && WholeGroupFinder.mayPay(job, chunk)) {
+            wholeGroups = WholeGroupFinder.of(job, chunk);
+        }
     }
 
     /** Before a scanner is given the tile. */
     public void enter(TileInput tile) {
-        if (finishesGroups || !firstPassQuantiles.isEmpty()) {
-            wholeGroups.ifPresent(whole -> whole.add(tile));
-        }
+        wholeGroups.ifPresent(whole -> whole.add(tile));
     }
 
-    /** Empty unless the driver is rectilinear, its groups form a map, and this is the first pass. */
+    /** Empty unless the driver is rectilinear, its groups form a map, and this pass has a use for it. */
     public Optional<WholeGroupFinder> wholeGroups() {
         return wholeGroups;
     }

@@ -9,6 +9,7 @@ import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
@@ -21,6 +22,11 @@ import org.trixel.piece.Patch;
 public final class WholeGroupFinder {
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
 
+    private static final int MIN_GROUPS_IN_SPACE = 512;
+
+    /** Every node walks all the rows and columns of the grid once for a job. */
+    private static final int MIN_GROUPS_A_LINE = 4;
+
     private record Corner(int row, int column) {}
 
     private final Chunk chunk;
@@ -32,6 +38,13 @@ public final class WholeGroupFinder {
     private final Map<Corner, long[]> cover = new HashMap<>();
     private final BitSet periods = new BitSet();
     private long[] wholeSlices = {};
+
+    /** Whether a chunk is large enough that finishing its groups may save more than finding them takes. */
+    static boolean mayPay(Job job, Chunk chunk) {
+        return job.driver().schema().geometry() instanceof RectilinearGrid grid
+                && chunk.spaceCount() >= MIN_GROUPS_IN_SPACE
+                && chunk.groupCount() >= MIN_GROUPS_A_LINE * ((long) grid.rows() + grid.columns());
+    }
 
     static Optional<WholeGroupFinder> of(Job job, Chunk chunk) {
         return GroupExtents.of(job).map(extents -> new WholeGroupFinder(chunk, extents));
