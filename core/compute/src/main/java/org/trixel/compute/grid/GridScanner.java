@@ -148,8 +148,10 @@ public final class GridScanner implements TileScanner {
                 if (!tryToScan(footprint, stack, partners)) {
                     declined.addAll(stack);
                 }
-                if (declined.isEmpty() && (!footprints.hasNext() || ROW_BY_ROW.compare(footprint, footprints.peek()) < 0)) {
-                    settler.ifPresent(quantiles -> quantiles.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
+                if (declined.isEmpty()
+                        && (!footprints.hasNext() || ROW_BY_ROW.compare(footprint, footprints.peek()) < 0)) {
+                    settler.ifPresent(
+                            quantiles -> quantiles.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
                 }
             }
             schedules.clear();
