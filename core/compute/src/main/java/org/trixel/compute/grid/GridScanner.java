@@ -3,8 +3,6 @@ package org.trixel.compute.grid;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -140,16 +138,16 @@ public final class GridScanner implements TileScanner {
                     .toList();
             settler.ifPresent(QuantileSettler::enterTile);
             List<Patch> declined = new ArrayList<>();
-            PeekingIterator<PatchFootprint> footprints = Iterators.peekingIterator(
-                    stacks.keySet().stream().sorted(ROW_BY_ROW).iterator());
-            while (footprints.hasNext()) {
-                PatchFootprint footprint = footprints.next();
+            List<PatchFootprint> footprints =
+                    stacks.keySet().stream().sorted(ROW_BY_ROW).toList();
+            for (int i = 0; i < footprints.size(); i++) {
+                PatchFootprint footprint = footprints.get(i);
                 List<Patch> stack = requireNonNull(stacks.get(footprint));
                 if (!tryToScan(footprint, stack, partners)) {
                     declined.addAll(stack);
                 }
                 if (declined.isEmpty()
-                        && (!footprints.hasNext() || ROW_BY_ROW.compare(footprint, footprints.peek()) < 0)) {
+                        && (i + 1 == footprints.size() || ROW_BY_ROW.compare(footprint, footprints.get(i + 1)) < 0)) {
                     settler.ifPresent(
                             quantiles -> quantiles.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
                 }
