@@ -63,6 +63,27 @@ Of the main job's 3.84 bytes, the counts take 1.4 and the sums 2.4, most of whic
 Zstandard with longer matches and a smaller hash table gained up to a tenth in time, and lost up to 8% in bytes. Making its contexts had been 12% of packing and unpacking, so they are pooled.
 Not tried: counts as differences from their neighbours, and sums of decimal values as a whole number and a small error, which should halve those of real rain.
 
+**A fault that we shipped to the main branch, though to no release.** A quotient makes one entry of a block depend on another, and the Zarr reader cut its entry out of the block before unpacking it.
+A mean then failed, or, if its count was the first entry, was silently divided by itself. We had looked for who asks for packed blocks, and not for who takes them apart.
+`ResultWire.decodeEntries` now does that, and the decoder refuses a block that lacks its divisors.
+
+## Whole jobs
+
+One node with two processors had 240 days of half-degree temperatures, in tiles of four steps. The jobs are those of `analyses.py`, and a daily map by two degrees. The releases took turns, under a load of 14 to 127.
+These are processor seconds, without the node's compilers or the client: the last two of four runs, and two runs of xarray on two threads.
+
+| | release 0.3.0 | now | xarray |
+|---|---|---|---|
+| daily map | 3.9, 3.1 | 4.3, 2.8 | |
+| bilinear | 4.7, 4.2 | 4.3, 3.9 | 1.7, 1.6 |
+| conservative | 4.6, 4.7 | 4.7, 4.7 | 27, 29 |
+| the longest spell | 3.5, 3.6 | 3.6, 3.2 | 5.2, 3.7 |
+| anomalies | 4.5, 4.8 | 4.3, 4.7 | 13.5, 7.7 |
+
+**So no gain shows in whole jobs on such tiles,** and the aim of three times xarray is missed but for conservative regridding, whose peer ran under the highest load. Long tiles were not in this build, and should be timed next.
+By the clock the new build took about 1 s longer for each job. Its client had no AOT cache, and with the same client for both the spell was level, under a load of 190. The others were not tried so.
+Both releases, and the earlier client with the new node, gave the same bits for all five. So did Zarr over HTTP for the daily map.
+
 ## The sink
 
 `GroupSink` takes a run's total as the difference of two prefix sums, since a loop over each run's few columns costs more to enter than to run. That was not timed against the loops.
