@@ -17,7 +17,6 @@ import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerScratch;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.BoundsFilter;
-import org.trixel.compute.groups.QuantileSettler;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.PatchPruner;

@@ -1,4 +1,4 @@
-package org.trixel.compute.groups;
+package org.trixel.compute.grid;
 
 import java.util.BitSet;
 import java.util.List;
@@ -16,13 +16,13 @@ import org.trixel.piece.GridPatch;
  * passed its last cell, while the list is still in the processor's cache. The scanner must take a tile's rectangles row
  * by row, and each from west to east.
  */
-public final class QuantileSettler {
+final class QuantileSettler {
     private final ScanState state;
     private final WholeGroupFinder whole;
     private final List<QuantileCandidates> quantiles;
 
     /** Empty unless the pass has quantiles that could be settled so. */
-    public static Optional<QuantileSettler> of(ScanState state) {
+    static Optional<QuantileSettler> of(ScanState state) {
         return state.firstPassQuantiles().isEmpty()
                 ? Optional.empty()
                 : state.wholeGroups().map(whole -> new QuantileSettler(state, whole));
@@ -34,12 +34,12 @@ public final class QuantileSettler {
         quantiles = state.firstPassQuantiles();
     }
 
-    public void enterTile() {
+    void enterTile() {
         quantiles.forEach(QuantileCandidates::startListing);
     }
 
     /** After all the tile's patches with this corner have been added, at every step and visit. */
-    public void leaveRectangle(int firstRow, int firstColumn) {
+    void leaveRectangle(int firstRow, int firstColumn) {
         Chunk chunk = state.chunk();
         BitSet periods = whole.periods();
         for (int period = periods.nextSetBit(0); period >= 0; period = periods.nextSetBit(period + 1)) {
@@ -72,7 +72,7 @@ public final class QuantileSettler {
         }
     }
 
-    public void leaveTile() {
+    void leaveTile() {
         for (QuantileCandidates quantile : quantiles) {
             quantile.stopListing(state.groupCount(), groupIndex -> whole.keys().get((int) state.keyOf(groupIndex)));
         }
