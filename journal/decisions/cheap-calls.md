@@ -18,6 +18,8 @@ A bulk ingest counts for all of its dataset. The client is told the confirmed sn
 | Collection | The record pins the same cells, but not the guessed version. If that expires under the work, the search is refused, and the client resumes at the confirmed one. |
 | Signs of progress | The guess has a share of its own, so the coordinator follows both. |
 
+Beside 5.6 commits a second to another dataset, a job of one tile made 1.0 scan calls, as it did with none.
+
 Rejected: having the log accept the guessed snapshot, which would report a version older than an acknowledged one; and comparing the batches at both versions, which lists ten years twice.
 
 ## Where a call's time goes
@@ -31,7 +33,7 @@ In JDK 25 every timed wait of a virtual thread wakes the pool's timer thread twi
 | change | gain by itself |
 |---|---|
 | `DelayTimer`, whose alarms wake no thread, for the quiet call, the first sign of progress and the silent request. No thread for signs unless a call lasts a second. No request for more replies after the first. | With the next row, 32 wake-ups a call became 15, in two rounds in turn. A call took 2.7 and 2.0 ms, against 3.1 and 2.8. |
-| A node's `Scan` and `Merge` pass their interceptors on the socket's thread (`CallExecutors`). | Not measured apart. |
+| A node's `Scan` and `Merge` pass their interceptors on the socket's thread (`CallExecutors`). | Not measured apart: the one try was on cold nodes under a load of 180. |
 | Tiles share a turn on a core by the time that the last turn took, up to 2 ms, and no longer by their cells. One zone-map filter serves all tiles, and a step's visibility needs no search. | A job of about 600 small tiles took 165 and 159 ms, against 191 and 203, and woke threads 430 times, against 840. |
 
 Each slice still goes through the `CpuScheduler`, which is unchanged.

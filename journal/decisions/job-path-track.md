@@ -35,7 +35,8 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 | [Combiners](combiners.md), for a long job of one chunk | Merged. No end-to-end test reaches their threshold, but the simulation combines about 500 slices. |
 | One way to hedge a chunk | **Not merged.** It is the commit "Hedge a chunk in one way, whether its merger is late, down or gets nowhere". |
 | The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | Merged. |
-| [The argument for quorum reads](quorum-reads.md) | Written, and not checked. |
+| [Early work that survives other commits, and cheaper calls and tiles](cheap-calls.md) | Merged. A call wakes half as many threads. 0.2 ms a call and 0.1 ms a tile are not shown. |
+| [Quorum reads](quorum-reads.md) | The first argument was checked, and four of its claims fell. The mended design is commit `d987f6e7`: **not merged**, not checked, and off unless a client asks. |
 | All else | Not begun. |
 
 ## What is decided, and on which numbers
@@ -72,10 +73,10 @@ The two owners share no file within a step. Anything that changes a message's me
 
 | step | files | done when |
 |---|---|---|
-| 1. Have [the argument](quorum-reads.md) attacked, and decide its Q23. | that page | Each claim is upheld or mended. A model of seats and disks catches the planted bugs. |
-| 2. Keep speculative work through unrelated commits. It needs no quorum read. | `SpeculativeStart`, `JobAdmission` | Scan calls do not rise with the rate of commits. |
-| 3. Quorum reads. | `server/catalog`'s `peer` and `raft`, `JobAdmission`, `JobPlanner`, both clients | `leaderless` gives 0.5 s, and the fault tests of promise 2 pass. |
-| 4. Calls of 0.2 ms, and tiles of 0.1 ms. Let one worker for each core load, scan and reply, with one timer for the node. | `ScanService`, `ProgressSigns`, `CpuScheduler` | The tests of fairness pass unchanged. |
+| 1. Have the quorum reads attacked. `TRIXEL_RECORD_LATER=1` turns them on in every client, so the fault tests and `bench tail` can run with them. | `server/catalog`'s `peer` and `raft`, `JobAdmission`, both clients | `leaderless` gives 0.5 s on 3 x 8, and the fault tests of promise 2 pass. |
+| 2. Make them the default, by showing a job's id only once it is recorded. | both clients' reports | No promise has an exception. |
+| 3. Time a call and a tile on a quiet machine. Then try one lasting stream between two nodes, and a scanner that outlives its call. | `ScanService`, `NodeConnection` | 0.2 and 0.1 ms, and the tests of fairness pass unchanged. |
+| 4. Cheaper loading of cold pieces, which [costs nearly as much as the scan](../measurements/where-the-time-goes.md). | `ReadPlan`, `SegmentMapping` | Near the 0.15 s of direct reads. |
 | 5. Disposable copies of hot leaves, against splits by measured cost. Build both. This has the least evidence. | `HotTiles`, `SitePieces`, `HeavyPartners`; dealing by cost waits for the first owner's step 5 | `bench skew` gives 1.5. |
 
 ## Traps
