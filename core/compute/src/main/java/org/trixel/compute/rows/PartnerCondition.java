@@ -142,6 +142,10 @@ final class PartnerCondition implements Condition {
         for (Partner.Share share : block.shares()) {
             int[] lines = ofPatches.get(new PatchKey(share.held(), key.layer), this::testPatch);
             Partner.Held held = share.held();
+            if (lines.length > 0 && held.foldBits == 0) {
+                loops.move(lines, 0, share.steps(), share.shift(), words, 0, GridPatch.MAX_CELLS);
+                continue;
+            }
             for (int row = 0; lines.length > 0 && row < ROWS; row++) {
                 int first = held.firstSlotOf(row);
                 if (held.rows[row] != 0) {

@@ -31,7 +31,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.rows.Sheet;
 
-/** A cell that is not wanted adds zero, so every lane adds a magic number's bits as often, and those are taken off at once. */
+/** A cell that is not wanted adds zero, so all lanes add a magic number equally often. */
 final class VectorTotalLoops extends TotalLoops {
     /** Takes the even lanes first, and then the odd ones. */
     private static final int[] UNZIPPED =
