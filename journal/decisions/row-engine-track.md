@@ -1,18 +1,55 @@
 # The row engine and piece format 5: where to start from
 
-The aim is one engine for rectilinear grids, in place of today's fast paths, and a block that suits it. A lane of a vector is a cell, loops run through time, and sums are in fixed point.
-The track's folders are `core/compute` and the codecs of `core/piece`. **No product code exists yet.** This page settles three risks by prototype, drafts the format, and divides the work.
+The aim was one engine for rectilinear grids, in place of today's fast paths, and a block that suits it. The track's folders are `core/compute` and the codecs of `core/piece`.
 
-The prototype is `prototypes/rows`, in git history only. Commit 9919c896 has its fourteen shapes on the whole globe. Commit 2512942f has the trials below, and keeps only the masked mean working:
-`peers/gen_small.py` makes the data, and `turns.py` runs variants in turn.
+## State
 
-## Decisions
+| part | state | page |
+|---|---|---|
+| Dense group state, whole groups finished at the holder, results packed tighter | In use | `groups-and-packing.md` |
+| Piece format 5: strips, for smooth fields only | Read always; written only with `-Dtrixel.strips=true` | [strips](strips.md) |
+| The row engine, for every shape that `GridScanner` has | Exact, but **slower than `GridScanner` on most jobs.** DEFAULTUSE | [the engine](row-engine.md) |
+| Regridding and running values in the engine | Tried, and 2 to 3 times slower than `series`, which stays | `groups-and-packing.md` |
+| Deleting the old fast paths | **Not begun.** `core/compute` is about 6,700 lines longer, where it was to be shorter. | |
+| A node of one core warm in 10 s | Not met, and not measured again. It depends on the deleting. | |
 
-1. **Fold rows into a strip's 32 slots** when a block has 16 steps or fewer. Long tiles alone are not enough.
-2. **Do not predict from the step before.** There are then no restart points, and any step is found by arithmetic.
-3. **Dense float32 needs no layout of its own for AVX2.** The loss seen on a Xeon did not appear on an EPYC, but it is not disproved. Fields that are predicted from the left are only level with today there.
+**The engine cannot meet the target for the main job, and the prototype promised more than it held.** Its figures left out opening pieces, layouts, partials and the merge, which today's included.
+[The engine's page](row-engine.md#the-roofline-of-the-main-job) has the sums: at best the scan would be about a third quicker than today's.
 
-## How it was measured
+## What is next
+
+Decide first whether the engine stays. Two engines side by side are the worst outcome, and there are two ways out.
+
+1. **Take it out,** and keep strips for long tiles and archives only, where bytes count for more than time. `GridScanner` reads them by expanding them into frames, about seven times slower than it reads frames.
+   Bring over what won: the sweep of a window in time.
+2. **Finish it for smooth fields,** which then take 20% fewer bytes. Leave sparse fields and masks to `GridScanner`, and cut that down to them. In order:
+   - Walk a band of patches together, as the prototype does. That shares a line's calls among them, and a window then decodes each line once, not three times.
+   - Test a mask in frames as bitmaps, as `LayerCondition` does, and transpose only the outcome.
+   - Generate one loop for a formula, from codes to sums. Each pass over a register costs 0.2 to 0.45 ns a cell.
+   - Turn strips on, add them to the node's warm-up beside frames, and delete as below.
+
+Measure on a quiet machine, and on an Intel one. All figures so far come from one EPYC under a load of 25 to 140.
+
+### The order of deletion
+
+Delete a row when the engine is at least as quick on its jobs in `ScanBenchmark`, on both widths. Lines are those of release 0.3.0.
+
+| jobs | what goes | lines |
+|---|---|---|
+| Dense fields | All of `dense`; `DenseCollector`, `StripCollector`, `PartnerUpsampler`; `OctetAdder` and its loops | 2,700 |
+| Windows, offsets, `nearest` and `radius` | `stencil`'s canvases, reducers, rims and loops, but not its finders; `BoxCollector`, `BoxTotals`, `CommonZerosCollector`, `StencilValues`, `IndexedFrame` and its helpers | 3,200 |
+| Sparse fields | The rest of `grid`; `SparseAdder` and its loops | 2,900 |
+
+`series` keeps `RowMap`, `CellLink` and `CarryLoops`. The point and plain scanners keep `PartnerGrid`, `PatchFootprint`, `CellMatcher` and `LayerCondition`.
+The draft of format 5, with plain strips for sparse fields and planes for classes, is in this page as of commit bec10f42.
+
+## The prototype
+
+It is `prototypes/rows`, in git history only. Commit 9919c896 has its fourteen shapes on the whole globe. Commit 2512942f has the trials below, and keeps only the masked mean working:
+`peers/gen_small.py` makes the data, and `turns.py` runs variants in turn. The trials settled three things: fold rows into a line when a block has 16 steps or fewer; do not predict from the step before;
+and dense float32 needs no layout of its own for AVX2.
+
+### How it was measured
 
 The job is the mean by degree under a clear sky, on 900 x 1,800 cells at 32 steps, cut by real trixels. Figures are nanoseconds of processor a cell, as medians of 15 runs with the rivals in turn.
 The machine was an AMD EPYC with AVX-512, **under a load of 60 to 270 on 32 cores.** Single runs lay within about 25% of their median, with a few far slower. Trust no difference under 10%.
@@ -21,7 +58,7 @@ The machine was an AMD EPYC with AVX-512, **under a load of 60 to 270 on 32 core
 "Today" is release 0.3.0's `ChunkScan` and `ChunkMerge` on the same files, from pieces in memory; only its count of cells was checked. It also opens pieces and serialises partials, which the prototype
 does not, so the ratios flatter the prototype. Neither side has a network, and no peer was run. Blocks are 128 columns wide unless it says otherwise; the product's patches have 64.
 
-## Blocks of few steps
+### Blocks of few steps
 
 Each pair is AVX-512, then AVX2. Both engines keep their sums across a trixel's tiles. Smooth fields are predicted from above only.
 
@@ -56,7 +93,7 @@ Blocks of 64 columns were within a tenth of these at four steps. Blocks four tim
 - A long tile's cut of a partner goes through `PieceSplitter` and `Layer`, and never reads frames itself. In format 5 that cut decodes and writes again, so time it again then.
 - Ask for fewer bytes by a flag to the writer, and do not depend on the layout of differences. Format 5 replaces those on rectilinear grids. Long tiles written in format 4 are rewritten like any other piece.
 
-## Dense float32 with AVX2
+### Dense float32 with AVX2
 
 On a Xeon the prototype had taken a third more time than today's engine. Here it took less. These trials ran together, with prediction in time.
 
@@ -86,7 +123,7 @@ So the writer should take it only where it saves about a tenth; the prototype as
 The loops are close to the JIT's limits. Adding a range of steps and folding to the loop for pairs took that 0.73 to 1.54, and 1.53 to 2.50. A copy without them was quick again, and the cause was not found.
 Other figures here come from the larger loops, so they may be too high. Keep one small loop for each case, and time each.
 
-## One step of a predicted block
+### One step of a predicted block
 
 A job of one step was run for each of the 32 steps. Times are for each cell of that step, with AVX-512. Each pair is dense float32, then packed.
 
@@ -107,103 +144,3 @@ Plain rain takes 5.8 against today's 8.2, and with AVX2 8.7 against 8.9. Half of
 Dropping the step before costs 6% and 2% on the synthetic fields, and nothing on the eleven real smooth ones. GFS's accumulated rain goes from 0.84 to 0.97, which is today's size.
 In return, steps may differ in packing, and a folded strip needs no resets. **None of the real fields is an hourly smooth one.** Measure such a field before the format is closed.
 Prediction from the left must stay: without it the real fields take 0.959.
-
-## A draft of format 5's block
-
-Only the content of a rectilinear patch's layer changes. The header, directory, index, trailer (the content's length if it is a Zstandard frame, and CRC32C) and the rule for
-compressing stay. Point patches keep their frames. The strips are those of the prototype's `Block.java`. The header is rearranged, and what is marked *new* has never been written or read.
-
-A patch of *S* steps has *F* rows in a *line*, where *F* is the greatest power of two with *F S* ≤ 32. Row *r* of a line at step *t* is slot *r S* + *t*.
-A *strip* is 16 columns of a line, so a line has four. A *word* has a bit for each slot, and is stored in ⌈*F S* / 8⌉ bytes. A *mask* is 16 bits, one for each column. Lines without a cell are left out.
-
-| field | type | |
-|---|---|---|
-| form | byte | Bits 0-1: plain, predicted from above, predicted from above and the left, or classes. Bit 2: pairs. Bit 3: there are missing cells. Bit 4: there are low halves. The rest must be 0. |
-| codings (*new*) | a byte of their number, and each | A uint32 of its steps; a byte, the coding, with bit 7 for packed; the least and greatest code as signeds; for coding 9, a step and an origin; if packed, a scale and an offset. Those four are float64. Each step is in exactly one. |
-| layout | 1 to 4 bytes | Plain: the shift of the strips' bases, or 32 for none. Predicted: a word of the slots that start a new width. |
-| length of the missing | varint | With bit 3. |
-| missing | for each line | A byte: in the low four bits the strips that vary, in the high four those that are constant; both mean all missing. A constant strip has a mask. A varying one has a word, and a mask for each of its bits. |
-| length of the lines (*new*) | varint | With bit 4. |
-| lines | for each line | A byte with a bit for each strip that has codes, and those strips. A cell that has no code and is not missing is +0. |
-| low halves (*new*) | for each strip with codes | A byte of shift, a byte of width, and so many bits for each code, slot by slot, padded to a byte. |
-
-| strip | bytes |
-|---|---|
-| Plain | A tag: the width, plus 64 if one mask follows, or plus 128 if the cells vary. A byte of base, if the block has bases. If they vary: a uint16 length, a word of the slots with codes, and for each a byte that picks one of the 242 masks with up to two edges, or 0. Then the offsets, slot by slot. Masks picked by 0 lie at the strip's end, backwards. A code is its coding's least + (base << shift) + offset. |
-| Predicted | For each run of slots: a tag with the width, plus 64 if a new mask follows. Then each slot's errors plus 2^(width - 1), padded to a byte. A code is the one above it at the same step, plus its error; or, in the second form, plus all errors so far in its row. Above the first row is the coding's least. The first row's slots are runs of their own. A cell without a code has no error. |
-| Pairs | For codes of 16 bits and an even *S*. A lane holds steps *t* and *t* + *S* / 2, and sums wrap at 16 bits. Slots then go by half, row and step. |
-| Classes | A byte with the number of planes, and each plane after a varint length. A plane is plain lines of one slot, whose codes are the cells' words of that bit of the Gray code. |
-
-Widths are 0 to 26, 28 or 32, so that a code lies within four bytes. Arithmetic on codes wraps at 32 bits.
-
-| coding | a code stands for |
-|---|---|
-| 0 to 6 | As in a frame, so negative whole and decimal numbers need nothing new. Coding 6 has the sign last, which suits plain strips of both signs. |
-| 8 (*new*) | The float32 with the bits `code ^ (code >> 31 >>> 1)`. Codes rise with values, so prediction, thresholds, extremes and quantiles work on them. Minus zero is -1. `Sizes.java` reads such blocks back. |
-| 9 (*new*) | The float32 nearest to `code * step + origin`, as in a stepped frame of differences. The sizes of real fields above depend on it. |
-| 10 (*new*) | The float64 mapped as in 8, in 64 bits. The lines hold its high 32 bits, and the low halves the rest, less their common trailing zeros. A whole number beyond 32 bits is stored so too. |
-
-Settle these before the format is closed.
-
-- **Packing changes from file to file,** so a block has several codings. With no prediction in time, their codes never meet. The prototype has one coding a block.
-- **Cells outside the tile.** The rows of a line differ at a trixel's edge. The prototype stores their real values in predicted strips. The product has none, so it must store an error of 0, and take the words from the footprint.
-- **The folded first row** costs bytes (see above). Try a base for each strip of the first line.
-- **Odd steps** have no pairs, which cost 26% in an earlier trial. Steps such as 5, 9 and 17 leave up to half of the slots idle, but cost no bytes.
-- **Loads run up to 64 bytes past a strip.** The reader must copy a block with that slack, or prove that the mapping has it. Lengths come from the block, so fuzz them.
-- **Seven of the eleven real smooth fields are ingested as points,** and were measured as rectangles. They gain nothing from this block. Keep the writer of differences until points have an answer.
-
-## Between a source of rows and the engine
-
-This is a sketch, drawn from the prototype's `Layer.Rows`. It belongs in `core/piece`, and has no vector in its signatures. All arrays are the engine's own.
-
-```java
-/** One layer of the patches that lie side by side in a band of 32 rows, at up to 32 steps. A cursor, for one thread. */
-interface RowSource {
-    Slots slots();             // F, S, pairs, and the visible steps; fixed for the band
-    List<Coding> codings();    // for each: its slots, kind, least and greatest code, packing
-    int nextLine(int[] valid); // moves on, sets each cell's word of slots with a value; the first row, or -1
-    void decode(int wanted, int[] live, Sheet sheet);
-    void close();              // nothing of the band may be used before this returns
-}
-```
-
-- `live` has a word for each strip. It comes with the slots that the job keeps, and leaves with those of them that have a code. A cell that is valid and has no code is +0.
-- `wanted` is the same for the whole band. A predicted source decodes those slots in every line, since the next line needs them, and the engine must not write to its sheet.
-- A `Sheet` is `int[(strip * slots + slot) * 16 + lane]`, with a second array for low halves. Patches of a band whose steps or codings differ go to different sources.
-- **The engine picks its loops from the codings' bounds,** once for a band: the quantum, one limb or two, and ints for two exponents. Where no loop is proved exact, it decodes to doubles and adds to `Moments`. It never throws, as the prototype does.
-- `BlockRows` reads format 5. `FrameRows` reads formats 3 and 4 through `FrameReader`, and transposes bitmaps into words. It stacks the one-step patches of a live feed, up to 32, since `TileInput` has them all. `StageRows` serves stages. None of the three adds or filters.
-- A shape that cannot work on folded lines may take a line's rows one at a time, as ranges of slots. Only the masked mean was prototyped folded.
-- `Layer` stays for `PlainScanner`, `PointScanner` and `CellHashes`. Over a new block it decodes one step at a time. Give it a plain scalar decoder of its own, so that the oracle shares no loop with the engine.
-
-## Parts 2 to 5, in three lanes
-
-Each lane owns its files, with their tests. Other lanes ask for changes. First land `RowSource` (lane B) and `GroupSink` (lane A) alone, as two small commits.
-
-| lane | owns | in order |
-|---|---|---|
-| **A: groups** | `compute/state`, `exact`, `quantile`, `wire`, `scan`, `reuse`, `series`, `ChunkMerge`, a new `compute/groups`, and the node's `query/merge` | 1. `GroupSink`: runs of columns with a count and fixed-point sums, which `ScanState` turns into `Moments`. 2. Dense pages by key, in place of `PagedIndex`'s numbering; partials by page, behind format 9. 3. Whole groups finished at the holder, for every aggregate. 4. The sinks for each step, each cell and quantiles. 5. Regridding and running values on `RowSource`, and then delete `series`. |
-| **B: blocks** | All of `core/piece`, the node's `maintenance/compaction`, `docs/storage-format.md` | 1. `FrameRows`, timed. 2. The writer and scalar reader, with a round-trip property and the fuzzer. 3. `BlockRows`. 4. Write from frames in one place, which `StagedPatches`, `StepStack` and `PatchSlicer` call; time loading and splits. 5. `PieceFormat.V5` behind format 9. 6. Compaction rewrites old pieces. |
-| **C: the engine** | A new `compute/rows`; `grid`, `dense`, `stencil`, `cell`, `eval`, `stage`, `ChunkScan`; the node's `query/warm`; `scripts/jvm.options`; `docs/compute.md` | 1. `RowScanner` for counts, sums, squares and extremes, with `cell` joins, first in `ChunkScan.fastestScanner` and in `RandomJobsTest` on both widths. 2. Formulas and pairs, through `LoopGenerator`. 3. Offsets, windows, `nearest` and `radius`. Delete as below. |
-
-Things that the reading turned up:
-
-- A whole group may be finished only if no other partial can touch it. `WholeGroups` has that rule for quantiles. Summaries (`DayReuse`, `ScanState.addGroups` and `subtractGroups`) need unfinished `Moments`, so a scan that keeps a summary must not finish groups.
-- Compaction and splits copy frames today, and encode nothing. With strips they must decode and write again, so the writer's speed bounds them too. It must be deterministic: `PieceCompactor` promises the same bytes from the same pieces.
-- `CellHashes` must give a cell the same hash in both formats, or `DerivedPiece` cannot verify a rewrite. `BackupHolds` keeps the old pieces, so a rewrite can double the space for a week. Pace it.
-- `FrameReader` leaks into `PartnerGrid`, `RowMap`, `StageLayer` and `LayerCondition` (by `StoredFrames`). `Layer.frame` may already be null, which lets format 5 land before the engine, though slowly. Do not write format 5 by default until C1 is in.
-
-### The order of deletion
-
-Delete a row when the engine is at least as quick on its jobs in `ScanBenchmark`, on both widths. Lines are today's.
-
-| after | what goes | lines |
-|---|---|---|
-| C1, B3 | `ColumnTotals`, `ColumnSums`, `TermSums`, `LinearSum`, `ThresholdRange`, `ClassCounts`; then, by lane B, `OctetAdder`, `SparseAdder` and their four files of loops | 2,250 |
-| C2 | All of `dense`; `DenseCollector`, `StripCollector`, `SparseCollector`, `ProductCollector`, `PartnerUpsampler` | 1,950 |
-| C3 | `stencil`'s canvases, reducers, rims and loops, but not its finders; `BoxCollector`, `BoxTotals`, `CommonZerosCollector`, `StencilValues`, `IndexedFrame` and its helpers | 3,200 |
-| C3, A4 | `GridScanner`, `GridPipeline`, `GridStep`, the filters, the other collectors, `WholeGroups` | 1,400 |
-| A5 | `series`; then, by lane C, `RowMap`, `CellLink` and `CarryLoops` | 1,900 |
-
-That is 10,700 lines, so the new code may have 5,700. `PartnerGrid`, `PatchFootprint`, `CellMatcher` and `LayerCondition` stay, since the point or plain scanner uses them.
-
-**The largest open risk is `FrameRows`.** Once the first row goes, pieces that are not yet rewritten scan through it, and its speed has not been measured. Time it first.
