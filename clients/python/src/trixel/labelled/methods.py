@@ -1,0 +1,254 @@
+"""Those of xarray's methods that hand their work to a library, which would need the cells.
+
+Each is here in numpy's steps. xarray still gives the labels. One that gives `NotImplemented` is left to xarray.
+"""
+
+from collections.abc import Callable, Hashable, Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from trixel.lazy import cellwise, graph, reductions
+from trixel.lazy.duck import Deferred
+from trixel.lazy.graph import Key, Node
+from trixel.lazy.windows import Span, rolling_reduction
+from trixel.query.aggregates import METHODS
+
+
+def node_of(x: xr.DataArray | xr.Variable) -> Node:
+    return x.data.node if isinstance(x.data, Deferred) else cellwise.node_of(x.data)
+
+
+def _each(method: Callable[..., Any]) -> Callable[..., Any]:
+    """The method is given xarray's own lazy result and one variable, and gives that variable's values."""
+
+    def replaced(x: Any, *arguments: Any, **options: Any) -> Any:
+        result = getattr(x, method.__name__.lstrip("_"))(*arguments, **options)
+        return with_values(result, x, lambda own, old: method(own, old, *arguments, **options))
+
+    return replaced
+
+
+def with_values(result: Any, x: Any, values: Callable[[xr.DataArray, xr.DataArray], Any]) -> Any:
+    if isinstance(x, xr.Dataset):
+        return result.assign({name: with_values(result[name], x[name], values) for name in x if name in result})
+    if not isinstance(x.data, Deferred) or x.dtype.kind not in "biuf" or (found := values(result, x)) is NotImplemented:
+        return result
+    return result.copy(data=found.transpose(*result.dims).data)
+
+
+def reduced_variable(
+    name: str, x: xr.Variable, dims: list[Hashable], keys: Mapping[Hashable, Key], options: dict[str, Any]
+) -> Any:
+    """By xarray's name and options. Its dimensions are any `quantile`, those that remain, and those of the keys."""
+    options = {key: each for key, each in options.items() if key != "keep_attrs" and each is not None}
+    skips, least = options.pop("skipna", True), options.pop("min_count", 0)
+    node, axes = node_of(x), x.get_axis_num(dims)
+    function = name if name in ("count", "any", "all") or not skips else f"nan{name}"
+    reduction: Any = reductions.quantiles if name == "quantile" else reductions.reduction
+    if name in ("first", "last"):
+        reduction = reductions.ends if skips else lambda *_, **__: NotImplemented
+    if (found := reduction(function, node, axis=axes, keys=list(keys.values()), **options)) is NotImplemented:
+        return found
+    if least and skips and node.dtype.kind == "f":
+        count = reductions.reduction("count", node, axes, keys=list(keys.values()))
+        found = cellwise.where(cellwise.cellwise(np.less, count, least), np.nan, found)
+    first = ["quantile"] * np.ndim(options.get("q", 0))
+    return xr.Variable([*first, *(each for each in x.dims if each not in dims), *keys], Deferred(found))
+
+
+@_each
+def _quantile(result: xr.DataArray, x: xr.DataArray, q: Any, dim: Any = None, **options: Any) -> Any:
+    dims = [each for each in x.dims if each not in result.dims]
+    if not dims or options.get("method", "linear") not in METHODS:
+        return NotImplemented
+    return reduced_variable("quantile", x.variable, dims, {}, options | {"q": np.asarray(q, float)})
+
+
+def _filled(x: Any, dim: Hashable, limit: int | None, step: int) -> Any:
+    if isinstance(x, xr.Dataset):
+        return x.map(lambda each: _filled(each, dim, limit, step) if dim in each.dims else each, keep_attrs=True)
+    if x.dtype.kind != "f":
+        return x.copy() if x.dtype.kind in "biu" else NotImplemented
+    ordered = x.variable.isel({dim: slice(None, None, step)})
+
+    def forward(own: xr.Variable) -> xr.Variable:
+        return xr.Variable(own.dims, Deferred(reductions.scan("ffill", node_of(own), own.dims.index(dim))))
+
+    result = forward(ordered)
+    if limit is not None:
+        places = xr.Variable([dim], np.arange(x.sizes[dim], dtype=float))
+        result = result.where(places - forward(places.where(ordered.notnull()).transpose(*x.dims)) <= limit)
+    return x.copy(data=result.isel({dim: slice(None, None, step)}).data)
+
+
+def as_numbers(labels: Any, origin: Any = None) -> Any:
+    """As xarray has them for interpolating and fitting: dates are nanoseconds, since 1970 or another origin."""
+    labels = np.asarray(labels)
+    if labels.dtype.kind == "O" and hasattr(first := labels.flat[0], "calendar"):
+        labels = (labels - (origin or first.replace(1970, 1, 1, 0, 0, 0, 0))).astype("timedelta64[us]")
+    elif labels.dtype.kind == "M":
+        labels = labels - (np.datetime64("1970") if origin is None else origin)
+    return labels / np.timedelta64(1, "ns") if labels.dtype.kind == "m" else labels.astype(float)
+
+
+@_each
+def _interp(
+    result: xr.DataArray,
+    x: xr.DataArray,
+    coords: Any = None,
+    method: str = "linear",
+    assume_sorted: bool = False,
+    kwargs: Any = None,
+    **targets: Any,
+) -> Any:
+    names = {**(coords or {}), **targets}.keys() & {*x.dims}
+    if (
+        method not in ("linear", "nearest")
+        or kwargs
+        or x.ndim < 2
+        or not all(name in x.indexes and x.indexes[name].is_unique and x.sizes[name] > 1 for name in names)
+    ):
+        return NotImplemented
+    wanted = {name: result[name].variable.to_base_variable() for name in x.dims if name in names}
+    own = [dim for each in wanted.values() for dim in each.dims]
+    if not {*own}.isdisjoint({*x.dims} - names):
+        return NotImplemented
+
+    def between(name: Hashable, target: xr.Variable) -> tuple[xr.Variable, ...]:
+        order = np.argsort(x[name].values)
+        known, at = (as_numbers(each, x[name].values[order[0]]) for each in (x[name].values[order], target.values))
+        # At a centre itself, scipy's two interpolators take different neighbours, and a gap in those spreads.
+        upper = known.searchsorted(at, "right" if any(own.count(dim) > 1 for dim in target.dims) else "left").clip(
+            1, len(known) - 1
+        )
+        share = (at - known[upper - 1]) / (known[upper] - known[upper - 1])
+        share = np.where((known[0] <= at) & (at <= known[-1]), share, np.nan)
+        return tuple(xr.Variable(target.dims, each) for each in (order[upper - 1], order[upper], share))
+
+    def interpolated(picks: dict[Hashable, xr.Variable], rest: list[Hashable]) -> Any:
+        if not rest:
+            return x.variable.isel(picks)
+        *sides, share = neighbours[rest[0]]
+        if method == "nearest":
+            return interpolated({**picks, rest[0]: sides[0].where(share <= 0.5, sides[1])}, rest[1:]).where(
+                share.notnull()
+            )
+        low, high = (interpolated({**picks, rest[0]: each}, rest[1:]) for each in sides)
+        return low + (high - low) * share
+
+    neighbours = {name: between(name, target) for name, target in wanted.items()}
+    return interpolated({}, list(wanted))
+
+
+def weighted_mean(
+    x: Any, weights: xr.DataArray, dim: Any = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
+) -> Any:
+    """xarray's own is a ratio of two sums, which a job would add up apart."""
+
+    def values(own: xr.DataArray, array: xr.DataArray) -> Any:
+        array, aligned = xr.align(array, weights, copy=False)
+        if skipna is False or not {*aligned.dims} <= {*array.dims} or own.dims == array.dims:
+            return NotImplemented
+        axes = [axis for axis, each in enumerate(array.dims) if each not in own.dims]
+        node = graph.reduced("mean", [node_of(array), node_of(aligned.variable.set_dims(array.sizes))], axes, float)
+        return xr.Variable([each for each in array.dims if each in own.dims], Deferred(node))
+
+    return with_values(x.weighted(weights).mean(dim, skipna=skipna, keep_attrs=keep_attrs), x, values)
+
+
+def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **options: Any) -> Any:
+    arrays = dict(x.data_vars) if isinstance(x, xr.Dataset) else {None: x}
+    if (
+        deg != 1
+        or skipna is False
+        or options
+        or dim not in x.indexes
+        or any(dim not in each.dims for each in arrays.values())
+    ):
+        return NotImplemented
+    labels, found = xr.Variable([dim], as_numbers(x[dim].values)), {}
+    for name, array in arrays.items():
+        y = array.variable.astype(float)
+        at = labels.where(y.notnull()).transpose(*y.dims)
+        node = graph.reduced("slope", [node_of(y), node_of(at)], [y.get_axis_num(dim)], float)
+        slope = xr.Variable([each for each in y.dims if each != dim], Deferred(node))
+        both = xr.Variable.concat([slope, y.mean([dim]) - slope * at.mean([dim])], "degree")
+        found[f"{name}_polyfit_coefficients" if name else "polyfit_coefficients"] = both
+    coords = {name: each for name, each in x.coords.items() if name in x.dims and name != dim}
+    return xr.Dataset(found, coords | {"degree": [1, 0]}, x.attrs)
+
+
+def _where(x: Any, cond: Any, *others: Any, drop: bool = False, **options: Any) -> Any:
+    if not (drop and isinstance(cond, xr.DataArray | xr.Dataset)):
+        return NotImplemented
+    x, cond = xr.align(x, cond)
+    tests = list(cond.data_vars.values()) if isinstance(cond, xr.Dataset) else [cond]
+    kept = {
+        dim: np.any([each.any({*each.dims} - {dim}).values for each in tests if dim in each.dims], axis=0)
+        for dim in cond.dims
+    }
+    return x.isel(kept, missing_dims="ignore").where(cond.isel(kept), *others, **options)
+
+
+def coarsened(result: Any, coarsen: Any, name: str, options: dict[str, Any]) -> Any:
+    def values(_: xr.DataArray, x: xr.DataArray) -> Any:
+        keys = {}
+        for dim, width in ((dim, width) for dim, width in coarsen.windows.items() if dim in x.dims):
+            count, length = result.sizes[dim], x.sizes[dim]
+            is_right = (coarsen.side[dim] if isinstance(coarsen.side, Mapping) else coarsen.side) == "right"
+            codes = (np.arange(length) + is_right * (count * width - length)) // width
+            keys[dim] = Key(graph.local(graph.along(codes, x.dims.index(dim), x.ndim)), count)
+            if count * width > length and (x.dtype.kind != "f" or options.get("skipna") is False):
+                return NotImplemented
+        return reduced_variable(name, x.variable, list(keys), keys, options) if keys else NotImplemented
+
+    return with_values(result, coarsen.obj, values)
+
+
+def rolled(rolling: Any, name: str, options: dict[str, Any]) -> Any:
+    x, keeps = rolling.obj, options.get("keep_attrs") is not False
+    arrays = dict(x.data_vars) if isinstance(x, xr.Dataset) else {None: x}
+    if name not in reductions.OF_TERMS or options.keys() - {"keep_attrs", "ddof"}:
+        return NotImplemented
+    found = {}
+    for key, each in arrays.items():
+        if each.dtype.kind not in "biuf" or {*rolling.dim} - {*each.dims}:
+            return NotImplemented
+        sizes = zip(rolling.dim, rolling.window, rolling.center, strict=True)
+        spans = [
+            Span(each.dims.index(dim), width // 2 if is_centred else width - 1, (width - 1) // 2 * is_centred)
+            for dim, width, is_centred in sizes
+        ]
+        node = rolling_reduction(
+            name, node_of(each), spans, rolling.min_periods, options.get("ddof", 0), is_of_time=rolling.dim == ["time"]
+        )
+        if node is None:
+            return NotImplemented
+        found[key] = Deferred(node)
+    result = x.copy(data=found if isinstance(x, xr.Dataset) else found[None])
+    return result if keeps else result.drop_attrs(deep=False)
+
+
+def _gaps_interpolated(x: Any, dim: Any = None, method: str = "linear", **options: Any) -> Any:
+    if method != "linear" or options.keys() - {"keep_attrs"} or not isinstance(x, xr.DataArray) or x.dtype.kind != "f":
+        return NotImplemented
+    if dim not in x.indexes or not (x.indexes[dim].is_monotonic_increasing and x.indexes[dim].is_unique):
+        return NotImplemented
+    at = xr.DataArray(as_numbers(x[dim].values, x[dim].values[0]), dims=[dim])
+    known = at.where(x.notnull()).transpose(*x.dims)
+    low, high, start, end = (_filled(each, dim, None, step) for each in (x, known) for step in (1, -1))
+    return x.copy(data=x.where(x.notnull(), low + (high - low) / (end - start) * (at - start)).data)
+
+
+BY_NAME: dict[str, Callable[..., Any]] = {
+    "quantile": _quantile,
+    "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
+    "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
+    "interp": _interp,
+    "interpolate_na": _gaps_interpolated,
+    "polyfit": _polyfit,
+    "where": _where,
+    "chunk": lambda x, *_, **__: x.copy(deep=False),
+}
