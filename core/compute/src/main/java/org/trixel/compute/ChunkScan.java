@@ -1,5 +1,7 @@
 package org.trixel.compute;
 
+import org.trixel.compute.rows.RowScanner;
+
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -65,6 +67,9 @@ public final class ChunkScan {
     private static TileScanner fastestScanner(Job job, ScanState state) {
         if (SeriesScanner.canScan(job)) {
             return new SeriesScanner(job, state);
+        }
+        if (RowScanner.canScan(job) && !Boolean.getBoolean("old")) {
+            return new RowScanner(job, state);
         }
         if (GridScanner.canScan(job)) {
             return new GridScanner(job, state);
