@@ -14,7 +14,6 @@ import org.trixel.compute.plain.RunningScanner;
 import org.trixel.compute.point.PointScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
-import org.trixel.compute.series.SeriesScanner;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
@@ -31,7 +30,7 @@ import org.trixel.model.work.MemoryUse;
  * The map side of a job: scans tiles for one pass over one chunk of the result, and aggregates their cells into a
  * {@link Partial} for the {@link ChunkMerge}. A node's {@code ScanService} makes one for each lane of a scan request.
  *
- * <p>It picks the fastest scanner that supports the job: {@link SeriesScanner}, {@link GridScanner}, {@link PointScanner},
+ * <p>It picks the fastest scanner that supports the job: {@link RowScanner}, {@link GridScanner}, {@link PointScanner},
  * and then the general path. All give the same answer (see docs/compute.md). Its memory grows with the groups that it
  * has met, not with the chunk's size. Used by one thread at a time.
  */
@@ -65,9 +64,6 @@ public final class ChunkScan {
     }
 
     private static TileScanner fastestScanner(Job job, ScanState state) {
-        if (SeriesScanner.canScan(job)) {
-            return new SeriesScanner(job, state);
-        }
         if (RowScanner.canScan(job) && !Boolean.getBoolean("old")) {
             return new RowScanner(job, state);
         }

@@ -10,9 +10,11 @@ import java.util.Arrays;
 public final class GroupRuns {
     final int[] starts;
     final int[] ends;
-    final long[] groups;
+    private final long[] groups;
+    private final long offset;
 
-    GroupRuns(int[] starts, int[] ends, long[] groups) {
+    private GroupRuns(int[] starts, int[] ends, long[] groups, long offset) {
+        this.offset = offset;
         this.starts = starts;
         this.ends = ends;
         this.groups = groups;
@@ -31,7 +33,12 @@ public final class GroupRuns {
     }
 
     public long group(int run) {
-        return groups[run];
+        return offset + groups[run];
+    }
+
+    /** The same runs, in groups whose numbers are so much greater. */
+    GroupRuns plus(long distance) {
+        return new GroupRuns(starts, ends, groups, offset + distance);
     }
 
     /** Takes runs one at a time, and joins one to the last if it carries that on. */
@@ -57,14 +64,14 @@ public final class GroupRuns {
         }
 
         boolean isSameAs(GroupRuns runs) {
-            return Arrays.equals(groups, 0, count, runs.groups, 0, runs.count())
+            return runs.offset == 0 && Arrays.equals(groups, 0, count, runs.groups, 0, runs.count())
                     && Arrays.equals(starts, 0, count, runs.starts, 0, count)
                     && Arrays.equals(ends, 0, count, runs.ends, 0, count);
         }
 
         GroupRuns build() {
             return new GroupRuns(
-                    Arrays.copyOf(starts, count), Arrays.copyOf(ends, count), Arrays.copyOf(groups, count));
+                    Arrays.copyOf(starts, count), Arrays.copyOf(ends, count), Arrays.copyOf(groups, count), 0);
         }
     }
 }

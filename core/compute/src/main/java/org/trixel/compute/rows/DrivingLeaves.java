@@ -9,7 +9,10 @@ import org.trixel.compute.scan.PositionalValues;
 import static org.trixel.piece.GridPatch.ROWS;
 import org.trixel.compute.rows.loops.RegisterLoops;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.rows.Slots;
+import java.util.Optional;
 import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
@@ -18,11 +21,13 @@ final class DrivingLeaves implements Formula.Leaves {
     private final Walk walk;
     private final Operands operands;
     private final Uniforms uniforms;
+    private final Optional<RunningLines> running;
     private final PositionalValues.Programs programs = new PositionalValues.Programs();
     private final int[] offsets = new int[Slots.MAX];
     private final double[] spread = new double[Slots.MAX * LANES];
 
-    DrivingLeaves(Walk walk, Operands operands, Uniforms uniforms) {
+    DrivingLeaves(Walk walk, Operands operands, Uniforms uniforms, Optional<RunningLines> running) {
+        this.running = running;
         this.walk = walk;
         this.operands = operands;
         this.uniforms = uniforms;
@@ -40,6 +45,14 @@ final class DrivingLeaves implements Formula.Leaves {
 
     @Override
     public Formula.Loader loaderOf(Expression input) {
+        if (input instanceof Expression.Running(int value)) {
+            return (entries, register) -> running.orElseThrow().load(value, entries, register);
+        }
+        if (input instanceof Expression.Weight) {
+            MemoryAccount.current().add(MemoryUse.FORMULAS, Double.BYTES * ROWS * COLUMNS);
+            double[] weights = new double[ROWS * COLUMNS];
+            return (entries, register) -> loadWeights(weights, entries, register);
+        }
         if (input.isUniform()) {
             uniforms.addInput(input);
             return (entries, register) -> loadUniform(requireNonNull(walk.pass.uniforms.get(input)), entries, register);
@@ -47,6 +60,15 @@ final class DrivingLeaves implements Formula.Leaves {
         boolean readsLongitude = input.contains(Expression.Longitude.class::isInstance);
         Placed placed = new Placed(input, readsLongitude ? COLUMNS : LANES);
         return placed::load;
+    }
+
+    private void loadWeights(double[] weights, int[] entries, double[] register) {
+        Line line = walk.line;
+        for (int row = 0, steps = line.slots.steps(); row < line.fold; row++) {
+            walk.groups.weigh(line.firstRow() + row, weights, row * COLUMNS);
+            Arrays.fill(offsets, row * steps, (row + 1) * steps, row * COLUMNS);
+        }
+        load(weights, 0, LANES, entries, register);
     }
 
     private void loadUniform(double[] bySteps, int[] entries, double[] register) {

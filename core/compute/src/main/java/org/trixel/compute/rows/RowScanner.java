@@ -20,7 +20,13 @@ import org.trixel.piece.Patch;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.groups.BandGroups;
+import org.trixel.compute.groups.QuantileSettler;
 import org.trixel.compute.plain.PlainScanner;
+import org.trixel.compute.plain.RegridScanner;
+import org.trixel.compute.scan.RunningSteps;
+import org.trixel.job.group.Regridding;
+import static com.google.common.base.Preconditions.checkState;
 import static org.trixel.piece.GridPatch.ROWS;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -45,7 +51,7 @@ public final class RowScanner implements TileScanner {
     public static final long LAYOUT_BYTES = 2 << 20;
 
     @SuppressWarnings("ArrayRecordComponent") // Patches of one piece share the very same array.
-    private record Times(long[] stamps, Slots slots) {}
+    private record Times(long[] stamps, Slots slots, int running) {}
 
     private final Job job;
     private final ScanState state;
@@ -55,7 +61,9 @@ public final class RowScanner implements TileScanner {
     private final VisitCursor visit;
     private final GridGroups groups;
     private final GroupSink sink;
-    private final Supplier<PlainScanner> plain;
+    private final Supplier<TileScanner> plain;
+    private final Optional<RunningLines> running;
+    private final Optional<QuantileSettler> settler;
     private final List<Partner> partners;
     private final List<Optional<StencilFinder>> finders;
     private final Walk walk = new Walk();
@@ -73,9 +81,9 @@ public final class RowScanner implements TileScanner {
     public static boolean canScan(Job job) {
         return job.driver().schema().geometry() instanceof RectilinearGrid
                 && job.joins().stream().allMatch(RowScanner::supports)
-                && !job.hasRunningValues()
+                && (!job.hasRunningValues() || RunningLines.canAdvance(job))
                 && !job.formulas().readsCellCoordinates()
-                && job.spaceGroups().followFromCentres()
+                && (job.spaceGroups().followFromCentres() || job.spaceGroups() instanceof Regridding)
                 && VisitCursor.decidesLayersAndCategories(job);
     }
 
@@ -96,12 +104,17 @@ public final class RowScanner implements TileScanner {
         visit = new VisitCursor(job, state.chunk());
         groups = new GridGroups(job, state);
         sink = new GroupSink(state);
-        plain = Suppliers.memoize(() -> new PlainScanner(job, state));
+        plain = Suppliers.memoize(() -> job.spaceGroups() instanceof Regridding regridding
+                ? new RegridScanner(job, state, regridding)
+                : new PlainScanner(job, state));
+        running = job.hasRunningValues() ? Optional.of(new RunningLines(job, state, walk)) : Optional.empty();
+        settler = QuantileSettler.of(state);
         partners = job.joins().stream().map(Partner::new).toList();
         RectilinearGrid grid = (RectilinearGrid) job.driver().schema().geometry();
         finders = job.joins().stream().map(join -> StencilFinder.of(grid, join)).toList();
         operands = new Operands(walk, partners);
-        Formula.Leaves leaves = new DrivingLeaves(walk, operands, uniforms);
+        Formula.Leaves leaves = new DrivingLeaves(walk, operands, uniforms, running);
+        running.ifPresent(values -> values.readFrom(leaves));
         List<Expression> parts = job.where().map(Expression::conjuncts).orElse(List.of());
         parts.stream().filter(Expression::isUniform).forEach(uniforms::addCondition);
         // The driver is then decoded at fewer slots.
@@ -129,18 +142,13 @@ public final class RowScanner implements TileScanner {
             return;
         }
         partners.forEach(partner -> partner.enter(tile));
-        Map<PatchFootprint, List<GridPatch>> stacks = new LinkedHashMap<>();
-        for (Patch each : patches) {
-            GridPatch patch = (GridPatch) each;
-            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>()).add(patch);
-            var _ = scheduleOf(patch);
-        }
+        settler.ifPresent(QuantileSettler::enterTile);
         List<Patch> declined = new ArrayList<>();
-        stacks.forEach((footprint, stack) -> {
-            if (!tryToScan(footprint, stack)) {
-                declined.addAll(stack);
-            }
-        });
+        if (running.isPresent()) {
+            scanInOrder(running.get(), tile.tile().trixel(), new RunningSteps(patches, periods));
+        } else {
+            scanByFootprint(patches, declined);
+        }
         schedules.clear();
         operands.leaveTile();
         partners.forEach(Partner::leave);
@@ -148,49 +156,113 @@ public final class RowScanner implements TileScanner {
         if (!declined.isEmpty()) {
             plain.get().scan(new TileInput(tile.tile(), declined, tile.partners(), tile.summaries()));
         }
+        settler.ifPresent(QuantileSettler::leaveTile);
     }
 
-    private Schedule scheduleOf(GridPatch patch) {
-        return schedules.computeIfAbsent(new Times(patch.stepTimes(), patch.slots()), _ -> new Schedule(patch, periods, partners));
+    private void scanInOrder(RunningLines values, Trixel place, RunningSteps order) {
+        if (order.isEmpty()) {
+            return;
+        }
+        values.enterTile(place);
+        List<RunningSteps.Run> runs = order.runs();
+        // Partners must know all their steps before any is read.
+        List<Schedule> ofRuns = runs.stream().map(this::scheduleOf).toList();
+        for (int i = 0; i < runs.size(); i++) {
+            RunningSteps.Run run = runs.get(i);
+            GridPatch patch = (GridPatch) run.patch();
+            Layout layout = layoutOf(new PatchFootprint(patch));
+            if (layout.cellCount > 0) {
+                checkState(layout.reaches.size() == partners.size(), "A join by cell was declined");
+                values.enter(order, run, layout.cells);
+                scan(patch, layout, ofRuns.get(i));
+            }
+        }
+        values.leaveTile(place, order);
+    }
+
+    /** Takes the rectangles row by row. */
+    private void scanByFootprint(List<Patch> patches, List<Patch> declined) {
+        Map<PatchFootprint, List<GridPatch>> stacks = new LinkedHashMap<>();
+        for (Patch each : patches) {
+            GridPatch patch = (GridPatch) each;
+            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>()).add(patch);
+            var _ = scheduleOf(patch, 0);
+        }
+        Comparator<PatchFootprint> byCorner =
+                Comparator.comparingInt(PatchFootprint::firstRow).thenComparingInt(PatchFootprint::firstColumn);
+        List<PatchFootprint> footprints = stacks.keySet().stream().sorted(byCorner).toList();
+        for (int i = 0; i < footprints.size(); i++) {
+            PatchFootprint footprint = footprints.get(i);
+            List<GridPatch> stack = stacks.getOrDefault(footprint, List.of());
+            if (!tryToScan(footprint, stack)) {
+                declined.addAll(stack);
+            }
+            if (declined.isEmpty() && (i + 1 == footprints.size() || byCorner.compare(footprint, footprints.get(i + 1)) < 0)) {
+                settler.ifPresent(each -> each.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
+            }
+        }
+    }
+
+    private Schedule scheduleOf(RunningSteps.Run run) {
+        GridPatch patch = (GridPatch) run.patch();
+        return scheduleOf(patch, Integer.expand((int) ((1L << run.end()) - (1L << run.first())), patch.slots().visible()));
+    }
+
+    private Schedule scheduleOf(GridPatch patch, int runningSteps) {
+        return schedules.computeIfAbsent(
+                new Times(patch.stepTimes(), patch.slots(), runningSteps), _ -> new Schedule(patch, runningSteps, periods, partners));
+    }
+
+    private Layout layoutOf(PatchFootprint footprint) {
+        YieldPoint.offer();
+        return layouts.get(footprint, _ -> new Layout(job, footprint, groups.of(footprint), finders));
     }
 
     /** Declines patches whose cells have too many partners, in space or in time. */
     private boolean tryToScan(PatchFootprint footprint, List<GridPatch> stack) {
         for (GridPatch patch : stack) {
-            if (scheduleOf(patch).reducesTooMany()) {
+            if (scheduleOf(patch, 0).reducesTooMany()) {
                 return false;
             }
         }
-        YieldPoint.offer();
-        Layout layout = layouts.get(footprint, _ -> new Layout(job, footprint, groups.of(footprint.firstRow(), footprint.firstColumn(), 1), finders));
+        Layout layout = layoutOf(footprint);
         if (layout.cellCount == 0 || layout.reaches.size() < partners.size()) {
             return layout.cellCount == 0;
         }
         for (int row = 0; job.notesOccupiedRegions() && row < ROWS; row++) {
-            sink.noteOccupied(layout.groups.runsOf(row), new long[] {layout.cells[row]});
+            sink.noteOccupied(layout.groups.layers().getFirst().runsOf(row), new long[] {layout.cells[row]});
         }
         for (GridPatch patch : stack) {
-            Schedule schedule = scheduleOf(patch);
-            schedule.count(layout, state.cellCounts());
-            for (int number = bounds.rulesOut(patch) ? visit.visits() : 0; number < visit.visits(); number++) {
-                for (Pass pass : visit.moveToVisit(number) ? schedule.passes(visit, uniforms) : List.<Pass>of()) {
-                    YieldPoint.offer();
-                    walk.enter(patch, layout, pass);
-                    walkDown(layout, pass);
-                }
-            }
+            scan(patch, layout, scheduleOf(patch, 0));
         }
         return true;
     }
 
-    private void walkDown(Layout layout, Pass pass) {
+    private void scan(GridPatch patch, Layout layout, Schedule schedule) {
+        schedule.count(layout, state.cellCounts());
+        List<BandGroups> layers = layout.groups.layers();
+        for (int number = running.isEmpty() && bounds.rulesOut(patch) ? visit.visits() : 0; number < visit.visits(); number++) {
+            for (Pass pass : visit.moveToVisit(number) ? schedule.passes(visit, uniforms) : List.<Pass>of()) {
+                if (running.isPresent()) {
+                    running.get().enterPass(number, layers.size());
+                }
+                for (int layer = 0; layer < layers.size(); layer++) {
+                    YieldPoint.offer();
+                    walk.enter(patch, layout, layers.get(layer), pass);
+                    walkDown(pass);
+                }
+            }
+        }
+    }
+
+    private void walkDown(Pass pass) {
         Line line = walk.line;
         boolean isPending = false;
         for (int number = 0, row = 0; row < ROWS; number++) {
-            boolean keeps = line.moveTo(number, layout.cells, pass.wanted) && select(line);
+            boolean keeps = line.moveTo(number, walk.cells, pass.wanted) && select(line);
             int live = keeps ? line.live[0] | line.live[1] | line.live[2] | line.live[3] : 0;
             for (int first = row, end = row + line.fold; row < end; row++) {
-                boolean endsBand = layout.groups.endsAt(row);
+                boolean endsBand = walk.groups.endsAt(row);
                 if (endsBand || row == end - 1) {
                     if ((live & line.slotsOf(first, row + 1)) != 0) {
                         add(first, row + 1);
@@ -207,6 +279,12 @@ public final class RowScanner implements TileScanner {
     }
 
     private boolean select(Line line) {
+        if (running.isPresent()) {
+            running.get().advance(walk.cells);
+            if (walk.pass.classes == 0) {
+                return false;
+            }
+        }
         for (Condition condition : conditions) {
             if (!line.narrow(condition.passing())) {
                 return false;

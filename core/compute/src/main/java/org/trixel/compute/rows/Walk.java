@@ -2,6 +2,7 @@ package org.trixel.compute.rows;
 
 import static org.trixel.piece.GridPatch.COLUMNS;
 import org.trixel.piece.GridPatch;
+import org.trixel.compute.groups.BandGroups;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
 import org.trixel.piece.rows.Slots;
@@ -14,6 +15,11 @@ final class Walk {
     Layout layout;
     Pass pass;
 
+    /** One of the layout's layers, and the row bitmap of its cells there. */
+    BandGroups groups;
+
+    final long[] cells = new long[GridPatch.ROWS];
+
     /** Differs from walk to walk. */
     long stamp;
 
@@ -25,7 +31,11 @@ final class Walk {
     /** By class of the pass: its slots in those rows. */
     final int[] sets = new int[Slots.MAX];
 
-    void enter(GridPatch nextPatch, Layout nextLayout, Pass nextPass) {
+    void enter(GridPatch nextPatch, Layout nextLayout, BandGroups layer, Pass nextPass) {
+        groups = layer;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            cells[row] = nextLayout.cells[row] & layer.inChunk(row, 0);
+        }
         patch = nextPatch;
         layout = nextLayout;
         pass = nextPass;
@@ -54,6 +64,6 @@ final class Walk {
     }
 
     GroupRuns runs() {
-        return layout.groups.runsOf(firstRow);
+        return groups.runsOf(firstRow);
     }
 }

@@ -68,7 +68,7 @@ public class RegisterLoops {
     }
 
     /** Where a column's first value is in a register. */
-    static int startOf(int[] entries, int x) {
+    public static int startOf(int[] entries, int x) {
         return x % LANES
                 + LANES * ((x >= LANES ? Integer.bitCount(entries[0]) : 0)
                         + (x >= 2 * LANES ? Integer.bitCount(entries[1]) : 0)

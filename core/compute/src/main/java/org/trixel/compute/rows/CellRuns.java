@@ -1,4 +1,4 @@
-package org.trixel.compute.series;
+package org.trixel.compute.rows;
 
 import java.util.Arrays;
 import org.trixel.compute.eval.RowBitmaps;
