@@ -1,7 +1,5 @@
 package org.trixel.compute;
 
-import org.trixel.compute.rows.RowScanner;
-
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -12,6 +10,7 @@ import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.plain.RegridScanner;
 import org.trixel.compute.plain.RunningScanner;
 import org.trixel.compute.point.PointScanner;
+import org.trixel.compute.rows.RowScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.state.Carry;

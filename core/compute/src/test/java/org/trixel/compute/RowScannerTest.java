@@ -1,36 +1,35 @@
 package org.trixel.compute;
 
-import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Halo;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.BiFunction;
-import org.trixel.model.time.Calendar;
-import org.trixel.piece.rows.Coding;
-import org.trixel.compute.rows.loops.FloatScale;
-import org.trixel.model.cells.IngestUnit;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import org.trixel.job.Job;
-import org.trixel.model.cells.LayerValues;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.trixel.model.cells.Packing;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.trixel.compute.plain.PlainScanner;
 import java.util.Random;
-import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.compute.rows.RowScanner;
-import org.trixel.compute.scan.ScanState;
-import org.trixel.model.dataset.Schema;
-import org.trixel.compute.scan.TileScanner;
-import org.trixel.model.tile.Tiling;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.compute.plain.PlainScanner;
+import org.trixel.compute.rows.RowScanner;
+import org.trixel.compute.rows.loops.FloatScale;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.scan.TileScanner;
+import org.trixel.job.Job;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.piece.rows.Coding;
 import org.trixel.testing.RandomSearch;
 
 /** The row engine against the general path, on every kind of values, for numbers of steps that fold in every way. */
@@ -50,7 +49,13 @@ class RowScannerTest {
         int size = random.nextBoolean() ? 100_000 : 5_000_000;
         Map<String, Archive> archives = Map.of(
                 "d", series("d", size, steps, Math.floorMod(seed, KINDS), random),
-                "p", series("p", size * List.of(2, 2, 5, 1).get(random.nextInt(4)) / 2, steps, random.nextInt(KINDS), random));
+                "p",
+                        series(
+                                "p",
+                                size * List.of(2, 2, 5, 1).get(random.nextInt(4)) / 2,
+                                steps,
+                                random.nextInt(KINDS),
+                                random));
         Store store = new Store(archives, new Tiling(random.nextInt(2), 96 * Calendar.HOUR_MILLIS), random);
         for (String compute : List.of(
                 "s: sum(d.a), n: count(d.b), t: sum(p.a)",
@@ -69,12 +74,20 @@ class RowScannerTest {
                     compute: {%s}
                     """.formatted(
                             near,
-                            pick(random, "1", "p.b == 0", "p.a > 0.3 or d.b == 1", "d.a <= 280 and p.b < 2", "d.a > -0.01", "p.a != 0"),
+                            pick(
+                                    random,
+                                    "1",
+                                    "p.b == 0",
+                                    "p.a > 0.3 or d.b == 1",
+                                    "d.a <= 280 and p.b < 2",
+                                    "d.a > -0.01",
+                                    "p.a != 0"),
                             pick(random, "time: month", "degrees: 1, time: day", "grid: d", "degrees: 30, time: hour"),
                             compute);
             Job job = RandomJobs.bind(text, archives);
             assertThat(RowScanner.canScan(job)).isTrue();
-            assertThat(run(job, store, random, RowScanner::new).firstDifferenceFrom(run(job, store, random, PlainScanner::new)))
+            assertThat(run(job, store, random, RowScanner::new)
+                            .firstDifferenceFrom(run(job, store, random, PlainScanner::new)))
                     .as("seed %s, %s steps:%n%s", seed, steps, text)
                     .isEmpty();
         }
@@ -93,7 +106,11 @@ class RowScannerTest {
 
     private static Answer run(Job job, Store store, Random random, BiFunction<Job, ScanState, TileScanner> scanners) {
         return ShuffledRun.run(
-                job, store, random, (_, chunk, query, mayShare) -> new ChunkScan(job, new ScanState(job, chunk, query, mayShare), scanners));
+                job,
+                store,
+                random,
+                (_, chunk, query, mayShare) ->
+                        new ChunkScan(job, new ScanState(job, chunk, query, mayShare), scanners));
     }
 
     /** With the larger cells it goes round the globe, and its last strip is not full. */
@@ -101,12 +118,21 @@ class RowScannerTest {
         int rows = Math.min(36, 170_000_000 / size);
         int columns = Math.min(90, 360_000_000 / size);
         RectilinearGrid grid = new RectilinearGrid(
-                IntStream.range(0, rows).map(row -> size * (row - rows / 2) + 1000).toArray(),
-                IntStream.range(0, columns).map(column -> size * (column - columns / 2) + 1000).toArray());
+                IntStream.range(0, rows)
+                        .map(row -> size * (row - rows / 2) + 1000)
+                        .toArray(),
+                IntStream.range(0, columns)
+                        .map(column -> size * (column - columns / 2) + 1000)
+                        .toArray());
         int cells = rows * columns;
-        int[] latitudes = IntStream.range(0, cells).map(cell -> grid.latitude(cell / columns)).toArray();
-        int[] longitudes = IntStream.range(0, cells).map(cell -> grid.longitude(cell % columns)).toArray();
-        Schema schema = RandomArchives.dataset(name, grid, Schema.Timing.INSTANTS).schema();
+        int[] latitudes = IntStream.range(0, cells)
+                .map(cell -> grid.latitude(cell / columns))
+                .toArray();
+        int[] longitudes = IntStream.range(0, cells)
+                .map(cell -> grid.longitude(cell % columns))
+                .toArray();
+        Schema schema =
+                RandomArchives.dataset(name, grid, Schema.Timing.INSTANTS).schema();
         int missingEvery = random.nextBoolean() ? Integer.MAX_VALUE : 300;
         List<Archive.Field> fields = new ArrayList<>();
         for (int step = 0; step < steps; step++) {
@@ -116,9 +142,14 @@ class RowScannerTest {
             double[] values = IntStream.range(0, cells)
                     .mapToDouble(cell -> random.nextInt(missingEvery) == 0 ? Double.NaN : draw.applyAsDouble(cell))
                     .toArray();
-            LayerValues mask = new LayerValues.Doubles(random.ints(cells, 0, 3).asDoubleStream().toArray(), Packing.NONE);
+            LayerValues mask = new LayerValues.Doubles(
+                    random.ints(cells, 0, 3).asDoubleStream().toArray(), Packing.NONE);
             fields.add(new Archive.Field(
-                    IngestUnit.Step.at(times[0]), columns, latitudes, longitudes, times,
+                    IngestUnit.Step.at(times[0]),
+                    columns,
+                    latitudes,
+                    longitudes,
+                    times,
                     List.of(new LayerValues.Doubles(values, packing(kind, step)), mask)));
         }
         return new Archive(new Dataset(name, schema, new Halo(size * 300L, Calendar.HOUR_MILLIS), Map.of()), fields);

@@ -64,7 +64,8 @@ public final class GroupRuns {
         }
 
         boolean isSameAs(GroupRuns runs) {
-            return runs.offset == 0 && Arrays.equals(groups, 0, count, runs.groups, 0, runs.count())
+            return runs.offset == 0
+                    && Arrays.equals(groups, 0, count, runs.groups, 0, runs.count())
                     && Arrays.equals(starts, 0, count, runs.starts, 0, count)
                     && Arrays.equals(ends, 0, count, runs.ends, 0, count);
         }

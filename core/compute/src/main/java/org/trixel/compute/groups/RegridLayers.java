@@ -40,7 +40,8 @@ final class RegridLayers {
     private final Chunk chunk;
     private final RectilinearGrid grid;
     private final Regridding regridding;
-    private final RecentValues<Integer, List<Layer>> rows = new RecentValues<>(LAYERS_KEPT, (_, each) -> each.size() + 1);
+    private final RecentValues<Integer, List<Layer>> rows =
+            new RecentValues<>(LAYERS_KEPT, (_, each) -> each.size() + 1);
     private final RecentValues<Integer, List<Layer>> columns =
             new RecentValues<>(LAYERS_KEPT, (_, each) -> each.size() + 1);
 
@@ -61,7 +62,8 @@ final class RegridLayers {
                 row -> (long) row * width < chunk.endSpace() && (row + 1L) * width > chunk.firstSpace();
         List<Layer> down = rows.get(
                 patch.firstRow(),
-                first -> deal(first, Math.min(ROWS, grid.rows() - first), map::targetRowsOf, map::rowSharesOf, meetsChunk));
+                first -> deal(
+                        first, Math.min(ROWS, grid.rows() - first), map::targetRowsOf, map::rowSharesOf, meetsChunk));
         List<Layer> across = columns.get(
                 patch.firstColumn(),
                 first -> deal(
@@ -92,8 +94,8 @@ final class RegridLayers {
     private long countedIn(PatchFootprint patch, int row, long cells) {
         long counted = 0;
         for (long left = cells; left != 0; left &= left - 1) {
-            long first =
-                    regridding.firstGroupOf(patch.firstRow() + row, patch.firstColumn() + Long.numberOfTrailingZeros(left));
+            long first = regridding.firstGroupOf(
+                    patch.firstRow() + row, patch.firstColumn() + Long.numberOfTrailingZeros(left));
             counted |= chunk.holdsSpace(first) ? Long.lowestOneBit(left) : 0;
         }
         return counted;
@@ -157,13 +159,18 @@ final class RegridLayers {
         GroupRuns whole = runsOf(across, across.lines);
         for (int row = 0; row < ROWS; row++) {
             boolean hasTarget = (down.lines >>> row & 1) != 0;
-            if (row > 0 && hasTarget && (down.lines >>> row - 1 & 1) != 0 && down.targets[row] == down.targets[row - 1]) {
+            if (row > 0
+                    && hasTarget
+                    && (down.lines >>> row - 1 & 1) != 0
+                    && down.targets[row] == down.targets[row - 1]) {
                 runs[row] = runs[row - 1];
                 inChunk[row] = inChunk[row - 1];
             } else {
                 long firstOfRow = (long) down.targets[row] * width;
                 long inside = hasTarget ? inChunk(firstOfRow, width, across) : 0;
-                runs[row] = inside == 0 ? NO_RUNS : (inside == across.lines ? whole : runsOf(across, inside)).plus(firstOfRow);
+                runs[row] = inside == 0
+                        ? NO_RUNS
+                        : (inside == across.lines ? whole : runsOf(across, inside)).plus(firstOfRow);
                 inChunk[row] = new long[] {inside};
             }
         }
@@ -197,7 +204,8 @@ final class RegridLayers {
                         (group, weight) -> {
                             if (depth[0] == layers.size()) {
                                 YieldPoint.offer();
-                                MemoryAccount.current().raiseTo(MemoryUse.OVERLAPS, ScatteredLayer.BYTES * (depth[0] + 1));
+                                MemoryAccount.current()
+                                        .raiseTo(MemoryUse.OVERLAPS, ScatteredLayer.BYTES * (depth[0] + 1));
                                 layers.add(new ScatteredLayer());
                             }
                             layers.get(depth[0]++).add(row, column, group, weight);
@@ -207,7 +215,10 @@ final class RegridLayers {
         }
         Arrays.setAll(counted, row -> countedIn(patch, row, cells[row]));
         return new PatchGroups(
-                layers.stream().map(ScatteredLayer::build).toList(), cells, counted, ScatteredLayer.BYTES * layers.size());
+                layers.stream().map(ScatteredLayer::build).toList(),
+                cells,
+                counted,
+                ScatteredLayer.BYTES * layers.size());
     }
 
     private static final class ScatteredLayer {

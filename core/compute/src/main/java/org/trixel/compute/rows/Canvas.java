@@ -1,17 +1,17 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.trixel.compute.stage.Block;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import static org.trixel.piece.rows.Sheet.LANES;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.rows.loops.StencilLoops;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
 import org.trixel.piece.rows.Slots;
-import org.trixel.compute.rows.loops.StencilLoops;
 
 /**
  * A ring of the partner's rows that one driving row looks into, as doubles. A row has all {@link StepMap levels}, {@link
@@ -74,7 +74,9 @@ final class Canvas {
         layer = nextLayer;
         span = ValueSpan.EMPTY;
         blockRow = -1;
-        blocks = blocks.length < columns.pieces().size() ? new Partner.Block[columns.pieces().size()] : blocks;
+        blocks = blocks.length < columns.pieces().size()
+                ? new Partner.Block[columns.pieces().size()]
+                : blocks;
         // An odd number of cache lines spreads the levels over the cache, and leaves room for a prefix sum's last.
         stride = columns.width() + LANES / 2;
         values = withRoom(values, size());

@@ -1,7 +1,8 @@
 package org.trixel.compute.rows;
 
-import java.util.ArrayList;
 import static org.trixel.piece.rows.Sheet.LANES;
+
+import java.util.ArrayList;
 import java.util.List;
 import org.trixel.model.dataset.RectilinearGrid;
 

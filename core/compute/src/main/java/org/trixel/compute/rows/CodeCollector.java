@@ -1,23 +1,24 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.trixel.job.expression.BinaryOperator;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.job.expression.Expression;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
-import java.util.List;
-import org.trixel.compute.state.Moments;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.compute.scan.ScanState;
-import java.util.Set;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.Moments;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
 
 /**
  * The {@link Moments} of a stored layer, straight from its codes ({@link CodeMoments}). It also sums such a layer plus or
@@ -98,7 +99,8 @@ final class CodeCollector implements Collector {
         double greatest = constant;
         int quantum = ValueSpan.lowestBit(constant);
         for (Term term : terms) {
-            if (!(term.operand.get() instanceof StoredLayer stored) || !term.totals.tryToEnter(stored.source().codings())) {
+            if (!(term.operand.get() instanceof StoredLayer stored)
+                    || !term.totals.tryToEnter(stored.source().codings())) {
                 return false;
             }
             least += term.totals.least;

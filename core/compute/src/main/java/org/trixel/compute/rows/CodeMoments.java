@@ -1,22 +1,23 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.piece.rows.Coding;
-import org.trixel.compute.rows.loops.FloatScale;
+import java.util.List;
+import java.util.Set;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
+import org.trixel.compute.rows.loops.FloatScale;
 import org.trixel.compute.rows.loops.Limbs;
-import java.util.List;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
-import org.trixel.compute.state.Moments;
-import org.trixel.model.cells.Packing;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import java.util.Set;
 import org.trixel.compute.rows.loops.TotalLoops;
 import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.compute.state.Moments;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.rows.Coding;
 
 /**
  * The parts of {@link Moments} besides the count, by class and column, from a stored layer's codes. Their bounds give a
@@ -91,7 +92,9 @@ final class CodeMoments {
         boolean isModest = Math.abs(quantum) < MAX_EXPONENT;
         return (!moments.needsSums() || (isModest && (areFloats || (areWhole && findCentre()))))
                 && (!moments.needsSquares() || (isModest && areFloats))
-                && (!moments.needsExtremes() || next.isEmpty() || (next.size() == 1 && next.getFirst().kind() != Coding.Kind.DOUBLE));
+                && (!moments.needsExtremes()
+                        || next.isEmpty()
+                        || (next.size() == 1 && next.getFirst().kind() != Coding.Kind.DOUBLE));
     }
 
     private void makeRoom(int length) {
@@ -154,7 +157,8 @@ final class CodeMoments {
         for (int i = 0; i < codings.size(); i++) {
             int any = 0;
             for (int strip = 0; strip < STRIPS; strip++) {
-                any |= coded[strip] = live[strip] & decoded.live[strip] & codings.get(i).slots();
+                any |= coded[strip] =
+                        live[strip] & decoded.live[strip] & codings.get(i).slots();
             }
             if (any != 0) {
                 add(decoded.sheet.codes(), words, i);
@@ -180,11 +184,22 @@ final class CodeMoments {
             Packing packing = codings.get(coding).packing();
             double magic = Limbs.magic(quantum);
             long bias = Double.doubleToRawLongBits(magic);
-            loops.sumPacked(codes, words, coded, walk.sets, classes, packing.scale(), packing.offset(), magic - centre, bias, packed);
+            loops.sumPacked(
+                    codes,
+                    words,
+                    coded,
+                    walk.sets,
+                    classes,
+                    packing.scale(),
+                    packing.offset(),
+                    magic - centre,
+                    bias,
+                    packed);
         }
         if (moments.needsSquares()) {
             double magic = Limbs.magic(2 * quantum + Limbs.BITS);
-            loops.sumFloatSquares(codes, words, coded, walk.sets, classes, scales.get(coding), magic, highSquares, lowSquares);
+            loops.sumFloatSquares(
+                    codes, words, coded, walk.sets, classes, scales.get(coding), magic, highSquares, lowSquares);
         }
         if (moments.needsExtremes()) {
             loops.boundCodes(codes, words, coded, walk.sets, classes, leastCodes, greatestCodes);
@@ -199,7 +214,10 @@ final class CodeMoments {
         }
         if (hasCodes && moments.needsSums()) {
             for (int x = 0; x < COLUMNS; x++) {
-                units[x] = sign * (areFloats ? ((long) highs[origin + x] << Limbs.FLOAT_BITS) + lows[origin + x] : packed[origin + x]);
+                units[x] = sign
+                        * (areFloats
+                                ? ((long) highs[origin + x] << Limbs.FLOAT_BITS) + lows[origin + x]
+                                : packed[origin + x]);
             }
             sink.addSums(moments, units, 0, quantum);
         }

@@ -1,17 +1,15 @@
 package org.trixel.compute.rows;
 
-import java.util.Optional;
-
 import java.util.ArrayList;
-import org.trixel.job.expression.Expression;
-import org.trixel.compute.eval.ExpressionInputs;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.compute.state.Moments;
-import org.trixel.compute.scan.ScanState;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.scan.ScanState;
+import org.trixel.job.expression.Expression;
 
 /** The row engine's aggregation operator: adds the cells that a {@link Walk} keeps to the states of some aggregates. */
 interface Collector {
@@ -29,16 +27,16 @@ interface Collector {
         List<Collector> collectors = new ArrayList<>();
         Map<Set<Expression.Value>, List<ScanState.Target>> byValues = new LinkedHashMap<>();
         for (ScanState.Target target : state.targets()) {
-            Set<Expression.Value> values = Set.copyOf(ExpressionInputs.of(target.argument()).values());
+            Set<Expression.Value> values =
+                    Set.copyOf(ExpressionInputs.of(target.argument()).values());
             byValues.computeIfAbsent(values, _ -> new ArrayList<>()).add(target);
         }
         for (List<ScanState.Target> targets : byValues.values()) {
             Supplier<Collector> general = () -> new FormulaCollector(state, targets, List.of(), walk, leaves);
-            collectors.add(
-                    Optional.of(targets.getFirst())
-                            .filter(_ -> targets.size() == 1)
-                            .flatMap(only -> CodeCollector.of(state, only, walk, leaves, general))
-                            .orElseGet(general));
+            collectors.add(Optional.of(targets.getFirst())
+                    .filter(_ -> targets.size() == 1)
+                    .flatMap(only -> CodeCollector.of(state, only, walk, leaves, general))
+                    .orElseGet(general));
         }
         if (!state.pairTargets().isEmpty()) {
             collectors.add(new FormulaCollector(state, List.of(), state.pairTargets(), walk, leaves));

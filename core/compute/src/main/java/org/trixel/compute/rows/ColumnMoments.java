@@ -1,18 +1,19 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
+
+import java.util.Arrays;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
 import org.trixel.compute.rows.loops.Limbs;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
-import org.trixel.compute.state.Moments;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import java.util.Set;
 import org.trixel.compute.rows.loops.TotalLoops;
 import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.compute.state.Moments;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 
 /**
  * The {@link Moments} of a register's values, by class and column. Sums are in fixed point, in two {@link Limbs}, and squares

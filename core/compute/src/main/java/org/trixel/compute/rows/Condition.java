@@ -1,14 +1,15 @@
 package org.trixel.compute.rows;
 
-import org.trixel.job.expression.BinaryOperator;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.job.expression.Expression;
-import org.trixel.compute.eval.ExpressionInputs;
 import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.List;
 import java.util.function.Supplier;
-import org.trixel.job.expression.UnaryOperator;
+import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.UnaryOperator;
 
 /**
  * The row engine's filter. A condition is taken apart at {@code and}, {@code or} and {@code not}, until each part reads one

@@ -1,11 +1,12 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.piece.rows.Coding;
 import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.List;
 import org.trixel.compute.rows.loops.RegisterLoops;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.piece.rows.Coding;
 import org.trixel.piece.rows.Sheet;
 import org.trixel.piece.rows.Slots;
 

@@ -1,20 +1,21 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.compute.scan.CellCentres;
-import org.trixel.job.expression.Expression;
-import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.compute.scan.PositionalValues;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.compute.rows.loops.RegisterLoops;
+import static java.util.Objects.requireNonNull;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.trixel.compute.rows.loops.RegisterLoops;
+import org.trixel.compute.scan.CellCentres;
+import org.trixel.compute.scan.PositionalValues;
+import org.trixel.job.expression.Expression;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.rows.Slots;
-import java.util.Optional;
-import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
 
 /** The leaves of formulas over the cells of a {@link Walk}. */
 final class DrivingLeaves implements Formula.Leaves {
@@ -85,7 +86,17 @@ final class DrivingLeaves implements Formula.Leaves {
         RegisterLoops loops = RegisterLoops.best();
         for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
             int slots = entries[strip];
-            loops.copy(values, from + strip * across, offsets, walk.line.keep, strip * LANES, slots, slots, register, to, LANES);
+            loops.copy(
+                    values,
+                    from + strip * across,
+                    offsets,
+                    walk.line.keep,
+                    strip * LANES,
+                    slots,
+                    slots,
+                    register,
+                    to,
+                    LANES);
         }
     }
 

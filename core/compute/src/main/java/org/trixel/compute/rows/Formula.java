@@ -1,25 +1,25 @@
 package org.trixel.compute.rows;
 
-import org.jspecify.annotations.Nullable;
-import org.trixel.compute.rows.loops.RegisterLoops;
-import org.trixel.piece.rows.Slots;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.trixel.job.expression.BinaryOperator;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.job.expression.Expression;
-import org.trixel.compute.eval.ExpressionInputs;
-import org.trixel.compute.eval.ExpressionProgram;
-import static org.trixel.piece.rows.Sheet.LANES;
+import java.util.LinkedHashSet;
 import java.util.List;
-import static org.trixel.piece.GridPatch.ROWS;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.rows.loops.RegisterLoops;
 import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+import org.trixel.piece.rows.Slots;
 
-import java.util.LinkedHashSet;
 /**
  * Evaluates some expressions for the current line, in registers. Entries at which every stored value is +0 are left out
  * where that is safe: the valid cells there are the line's <i>rest</i>, and an expression has one value for all of the
@@ -91,7 +91,8 @@ final class Formula {
         List<Expression.Value> values = inputs.values();
         operands = values.stream().map(leaves::operandOf).toList();
         readsLatitude = inputs.inputs().contains(new Expression.Latitude());
-        skipsZeros = mayHaveRest && inputs.inputs().size() == values.size() + (readsLatitude ? 1 : 0)
+        skipsZeros = mayHaveRest
+                && inputs.inputs().size() == values.size() + (readsLatitude ? 1 : 0)
                 && expressions.stream().allMatch(each -> values.stream().allMatch(each::isMissingWith));
         Set<List<Expression>> found = new LinkedHashSet<>();
         expressions.forEach(each -> findTerms(each, !each.contains(Formula::tellsZerosApart), found));
@@ -101,7 +102,9 @@ final class Formula {
                     leaves.operandOf((Expression.Value) term.getLast())));
         }
         masked = expressions.stream()
-                .map(each -> values.stream().anyMatch(each::isMissingWith) ? null : Canvas.withRoom(new double[0], ExpressionProgram.LENGTH))
+                .map(each -> values.stream().anyMatch(each::isMissingWith)
+                        ? null
+                        : Canvas.withRoom(new double[0], ExpressionProgram.LENGTH))
                 .toArray(double[][]::new);
         restValues = new double[expressions.size()][ROWS];
         Arrays.fill(restLatitudes, Double.NaN);
@@ -148,7 +151,18 @@ final class Formula {
             for (int slot = 0; slot < Slots.MAX; slot++) {
                 offsets[slot] = LANES * Integer.bitCount(entries[strip] & (1 << slot) - 1);
             }
-            RegisterLoops.best().copy(register, to, offsets, line.keep, strip * LANES, entries[strip], entries[strip], out, to, LANES);
+            RegisterLoops.best()
+                    .copy(
+                            register,
+                            to,
+                            offsets,
+                            line.keep,
+                            strip * LANES,
+                            entries[strip],
+                            entries[strip],
+                            out,
+                            to,
+                            LANES);
         }
     }
 
@@ -173,7 +187,8 @@ final class Formula {
             int[] lefts = left.live();
             int[] rights = right.live();
             for (int strip = 0; strip < STRIPS; strip++) {
-                entries[strip] |= restLive[strip] & (lefts[strip] & rights[strip] | left.gaps()[strip] | right.gaps()[strip]);
+                entries[strip] |=
+                        restLive[strip] & (lefts[strip] & rights[strip] | left.gaps()[strip] | right.gaps()[strip]);
             }
         }
         hasRest = !Arrays.equals(entries, restLive);

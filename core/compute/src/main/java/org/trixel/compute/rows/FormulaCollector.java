@@ -1,11 +1,11 @@
 package org.trixel.compute.rows;
 
-import org.trixel.compute.scan.GroupRouter;
-import org.trixel.compute.groups.GroupSink;
 import java.util.List;
-import org.trixel.compute.state.Moments;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.groups.GroupSink;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.Moments;
 
 /** The general {@link Collector}, for any expression and any state. It evaluates a {@link Formula}, and hands on its registers. */
 final class FormulaCollector implements Collector {
@@ -21,7 +21,11 @@ final class FormulaCollector implements Collector {
     private final RestCounts[] rests;
 
     FormulaCollector(
-            ScanState state, List<ScanState.Target> targets, List<ScanState.PairTarget> pairs, Walk walk, Formula.Leaves leaves) {
+            ScanState state,
+            List<ScanState.Target> targets,
+            List<ScanState.PairTarget> pairs,
+            Walk walk,
+            Formula.Leaves leaves) {
         this.walk = walk;
         this.targets = targets;
         this.pairs = pairs;
@@ -29,11 +33,14 @@ final class FormulaCollector implements Collector {
         lists = new ValueLists(state, walk);
         GroupSink sink = new GroupSink(state);
         totals = targets.stream()
-                .map(target -> target.state() instanceof Moments moments && moments.needsOnly(ColumnMoments.SUPPORTED_PARTS)
-                        ? new ColumnMoments(moments, walk, sink)
-                        : null)
+                .map(target ->
+                        target.state() instanceof Moments moments && moments.needsOnly(ColumnMoments.SUPPORTED_PARTS)
+                                ? new ColumnMoments(moments, walk, sink)
+                                : null)
                 .toArray(ColumnMoments[]::new);
-        rests = targets.stream().map(target -> new RestCounts(target.state(), walk, sink)).toArray(RestCounts[]::new);
+        rests = targets.stream()
+                .map(target -> new RestCounts(target.state(), walk, sink))
+                .toArray(RestCounts[]::new);
     }
 
     @Override
@@ -54,7 +61,8 @@ final class FormulaCollector implements Collector {
                 lists.add(targets.get(i).state(), formula.register(i), formula.entries);
             }
             double rest = formula.restValue(i);
-            if (!Double.isNaN(rest) && !(rest == 0 && moments != null && moments.tryToAddZeros(formula.rest, formula.entries))) {
+            if (!Double.isNaN(rest)
+                    && !(rest == 0 && moments != null && moments.tryToAddZeros(formula.rest, formula.entries))) {
                 rests[i].add(rest, formula.rest, formula.entries);
             }
         }

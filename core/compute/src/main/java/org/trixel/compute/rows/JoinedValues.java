@@ -1,16 +1,18 @@
 package org.trixel.compute.rows;
 
-import static org.trixel.piece.GridPatch.COLUMNS;
-import java.util.stream.IntStream;
-import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.compute.rows.loops.RegisterLoops;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
+import java.util.stream.IntStream;
+import org.trixel.compute.rows.loops.RegisterLoops;
 import org.trixel.piece.rows.Slots;
 
 /** The {@link Operand} of a join's value, by any match. Entries whose partners are all +0 are not worked out. */
 final class JoinedValues implements Operand {
     private static final int[] ALL = IntStream.generate(() -> -1).limit(COLUMNS).toArray();
-    private static final int[] OFFSETS = IntStream.range(0, Slots.MAX).map(slot -> slot * Stencil.STRIDE).toArray();
+    private static final int[] OFFSETS =
+            IntStream.range(0, Slots.MAX).map(slot -> slot * Stencil.STRIDE).toArray();
 
     private final Walk walk;
     private final int join;

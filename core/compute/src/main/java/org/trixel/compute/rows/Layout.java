@@ -1,16 +1,17 @@
 package org.trixel.compute.rows;
 
-import java.util.ArrayList;
-import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.compute.groups.PatchGroups;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.job.Job;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.compute.cell.PatchFootprint;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.groups.PatchGroups;
 import org.trixel.compute.stencil.StencilFinder;
+import org.trixel.job.Job;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /** All that follows from the positions of a driving patch's cells. Patches with one footprint share it, whatever their times. */
 final class Layout {
@@ -49,7 +50,9 @@ final class Layout {
         counted = RowBitmaps.count(groups.counted());
         from = Long.numberOfTrailingZeros(any);
         to = COLUMNS - Long.numberOfLeadingZeros(any);
-        for (int join = 0; any != 0 && join < finders.size() && bytesHeld() - groups.bytesHeld() <= RowScanner.LAYOUT_BYTES; join++) {
+        for (int join = 0;
+                any != 0 && join < finders.size() && bytesHeld() - groups.bytesHeld() <= RowScanner.LAYOUT_BYTES;
+                join++) {
             Reach reach = Reach.of(job.joins().get(join), finders.get(join), this, inChunk);
             if (reach == null) {
                 break;

@@ -1,10 +1,9 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.rows.Sheet.LANES;
 
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-
+import java.util.Arrays;
 import org.trixel.compute.rows.loops.WordLoops;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.rows.Slots;

@@ -1,17 +1,18 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.job.expression.Expression;
-import org.trixel.piece.GridPatch;
+
+import java.util.Arrays;
 import java.util.HashMap;
-import org.trixel.job.expression.LayerSelection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.LayerSelection;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
+import org.trixel.piece.GridPatch;
 
 /** Finds the {@link Operand} behind each of a job's stored values. All formulas of a scan share them. */
 final class Operands {
@@ -21,13 +22,13 @@ final class Operands {
     private static final Operand MISSING = new Operand() {
         private final int[] none = new int[COLUMNS];
 
-    @Override
-    public boolean mayHaveMissing() {
-        return true;
-    }
+        @Override
+        public boolean mayHaveMissing() {
+            return true;
+        }
 
-    @Override
-    public int[] valid() {
+        @Override
+        public int[] valid() {
             return none;
         }
 

@@ -1,28 +1,29 @@
 package org.trixel.compute.rows;
 
+import static java.util.Objects.requireNonNull;
+import static org.trixel.piece.GridPatch.ROWS;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.trixel.piece.GridPatch;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import org.trixel.job.join.Join;
 import java.util.List;
 import java.util.Map;
-import org.trixel.job.join.Match;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerSteps;
-import org.trixel.piece.Patch;
 import org.trixel.compute.match.search.QueryPoints;
-import static org.trixel.piece.GridPatch.ROWS;
 import org.trixel.compute.task.RecentValues;
-import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.piece.rows.Slots;
-import org.trixel.model.tile.Tile;
 import org.trixel.compute.task.TileInput;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.TrixelException;
-import static java.util.Objects.requireNonNull;
+import org.trixel.model.tile.Tile;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+import org.trixel.piece.rows.Slots;
 
 /**
  * Indexes one tile's patches of a rectilinear partner, by <i>block</i> and step. A block is the rectangle that a {@link
@@ -206,7 +207,8 @@ final class Partner {
     }
 
     /** The patch that has the partner of every cell of a walk, at that cell's own place and slot; or null. */
-    @Nullable GridPatch twinOf(Walk walk, int number) {
+    @Nullable
+    GridPatch twinOf(Walk walk, int number) {
         PointMap points = walk.layout.reaches.get(number).points;
         StepMap map = walk.pass.partnerSteps.get(number);
         if (points == null || points.alignedBlock == PointMap.OUTSIDE || !map.isOneToOne) {

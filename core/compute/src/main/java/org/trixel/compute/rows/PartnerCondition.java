@@ -1,21 +1,21 @@
 package org.trixel.compute.rows;
 
+import static java.util.Objects.requireNonNull;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
 import static org.trixel.piece.rows.Sheet.LANES;
 
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.BoundsFilter;
-import static org.trixel.piece.GridPatch.COLUMNS;
+import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.compute.task.RecentValues;
 import org.trixel.job.expression.Expression;
-import org.trixel.piece.GridPatch;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.compute.task.RecentValues;
+import org.trixel.piece.GridPatch;
 import org.trixel.piece.rows.Slots;
-import java.util.function.Supplier;
-import org.trixel.compute.rows.loops.WordLoops;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A condition on one value of a join that has a {@link PointMap}. It is tested once for each of the partner's cells, on
@@ -131,7 +131,14 @@ final class PartnerCondition implements Condition {
                 }
                 if ((carriedSegments >>> number & 1) == 0) {
                     carriedSegments |= 1L << number;
-                    WordLoops.best().pick(block.words, partnerRow % ROWS * COLUMNS, map.columns, first, first + Long.bitCount(segment), carried);
+                    WordLoops.best()
+                            .pick(
+                                    block.words,
+                                    partnerRow % ROWS * COLUMNS,
+                                    map.columns,
+                                    first,
+                                    first + Long.bitCount(segment),
+                                    carried);
                 }
             }
         }
@@ -162,7 +169,14 @@ final class PartnerCondition implements Condition {
             for (int row = 0; lines.length > 0 && row < ROWS; row++) {
                 int first = (row & fold - 1) * share.held().slots.steps();
                 if (cells[row] != 0) {
-                    loops.move(lines, row / fold * COLUMNS, share.steps() << first, share.shift() - first, words, row * COLUMNS, COLUMNS);
+                    loops.move(
+                            lines,
+                            row / fold * COLUMNS,
+                            share.steps() << first,
+                            share.shift() - first,
+                            words,
+                            row * COLUMNS,
+                            COLUMNS);
                 }
             }
         }

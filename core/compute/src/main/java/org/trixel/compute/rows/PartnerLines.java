@@ -1,15 +1,16 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
 import java.util.Deque;
-import static org.trixel.piece.rows.Sheet.LANES;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
 
 /**
  * A least-recently-used cache of partners' decoded lines, for one tile, since several driving patches look into each

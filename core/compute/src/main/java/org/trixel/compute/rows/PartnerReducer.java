@@ -1,18 +1,19 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.exact.ExactSums;
 import org.trixel.compute.rows.loops.Fold;
-import static org.trixel.piece.rows.Sheet.LANES;
 import org.trixel.compute.rows.loops.Limbs;
-import org.trixel.job.join.Match;
-import org.jspecify.annotations.Nullable;
-import org.trixel.job.join.Reduce;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.piece.rows.Slots;
 import org.trixel.compute.rows.loops.StencilLoops;
+import org.trixel.job.join.Match;
+import org.trixel.job.join.Reduce;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.piece.rows.Slots;
 
 /**
  * Gives a join's values for one driving row: it sweeps a {@link Stencil} over the {@link Canvas} at each level, and then

@@ -1,9 +1,8 @@
 package org.trixel.compute.rows;
 
 import java.util.ArrayList;
-import java.util.List;
-
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.rows.Slots;

@@ -1,14 +1,15 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.model.dataset.GridExtents;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.compute.stencil.StencilLine;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /** A match with one partner for each cell, which takes rows to rows and columns to columns, for one driving patch. */
 final class PointMap {

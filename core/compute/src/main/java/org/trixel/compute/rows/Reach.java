@@ -1,19 +1,20 @@
 package org.trixel.compute.rows;
 
-import java.util.stream.IntStream;
-import org.trixel.job.join.Join;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import com.google.common.base.Suppliers;
 import java.util.List;
-import org.trixel.job.join.Match;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PatchFootprint;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.compute.stencil.StencilFinder;
 import org.trixel.compute.stencil.StencilLine;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /** The space half of a join, for one {@link Layout}: where the partners of its cells lie. */
 final class Reach {
@@ -39,7 +40,9 @@ final class Reach {
         this.bytesHeld = bytesHeld;
         this.stencil = () -> stencil;
         points = null;
-        unmatched = IntStream.range(0, ROWS).map(row -> Long.bitCount(stencil.unmatched(row))).sum();
+        unmatched = IntStream.range(0, ROWS)
+                .map(row -> Long.bitCount(stencil.unmatched(row)))
+                .sum();
     }
 
     /** Null if the cells have too many partners. */
@@ -47,7 +50,8 @@ final class Reach {
         RectilinearGrid grid = PartnerGrid.gridOf(join);
         return switch (join.match()) {
             case Match.Cell _ -> new Reach(grid, cells.rows(), PointMap.of(grid, layout, 0, 0));
-            case Match.Offset(int rows, int columns) -> new Reach(grid, cells.rows(), PointMap.of(grid, layout, rows, columns));
+            case Match.Offset(int rows, int columns) ->
+                new Reach(grid, cells.rows(), PointMap.of(grid, layout, rows, columns));
             case Match.Window window -> {
                 Stencil stencil = WindowStencil.of(grid, window, cells);
                 yield stencil == null ? null : new Reach(stencil, POINT_BYTES);

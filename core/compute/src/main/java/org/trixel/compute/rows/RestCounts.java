@@ -1,14 +1,15 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
 import static org.trixel.piece.GridPatch.COLUMNS;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
+import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.compute.state.ValueState;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import org.trixel.compute.state.ValueState;
-import org.trixel.compute.rows.loops.WordLoops;
 
 /** Counts the cells of a {@link Formula}'s rest, for as long as they have one value, and then adds that so many times. */
 final class RestCounts {

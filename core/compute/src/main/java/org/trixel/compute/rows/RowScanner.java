@@ -1,45 +1,46 @@
 package org.trixel.compute.rows;
 
+import static com.google.common.base.Preconditions.checkState;
+import static org.trixel.piece.GridPatch.ROWS;
+
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
-import org.trixel.compute.eval.BoundsFilter;
 import java.util.Comparator;
-import org.trixel.job.expression.Expression;
-import org.trixel.compute.groups.GridGroups;
-import org.trixel.piece.GridPatch;
-import org.trixel.compute.groups.GroupSink;
 import java.util.HashMap;
-import org.trixel.job.Job;
-import org.trixel.job.join.Join;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.trixel.job.join.Match;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.trixel.piece.Patch;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PatchFootprint;
-import org.trixel.compute.scan.PatchPruner;
-import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.groups.BandGroups;
+import org.trixel.compute.groups.GridGroups;
+import org.trixel.compute.groups.GroupSink;
 import org.trixel.compute.groups.QuantileSettler;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.plain.RegridScanner;
+import org.trixel.compute.scan.PatchPruner;
+import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.RunningSteps;
-import org.trixel.job.group.Regridding;
-import static com.google.common.base.Preconditions.checkState;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.compute.task.RecentValues;
-import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.piece.rows.Slots;
-import org.trixel.compute.stencil.StencilFinder;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import org.trixel.compute.task.TileInput;
 import org.trixel.compute.scan.TileScanner;
-import org.trixel.mesh.Trixel;
 import org.trixel.compute.scan.VisitCursor;
+import org.trixel.compute.stencil.StencilFinder;
+import org.trixel.compute.task.RecentValues;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.group.Regridding;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Patch;
+import org.trixel.piece.rows.Slots;
 
 /**
  * The fast path for a rectilinear driver whose partners are rectilinear grids too. Every job is the same {@link Walk} down
@@ -73,7 +74,8 @@ public final class RowScanner implements TileScanner {
     private final Collector[] collectors;
 
     /** Tiles of the same trixel have the same footprints. */
-    private final RecentValues<PatchFootprint, Layout> layouts = new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesHeld());
+    private final RecentValues<PatchFootprint, Layout> layouts =
+            new RecentValues<>(LAYOUT_BYTES, (_, layout) -> layout.bytesHeld());
 
     private final Map<Times, Schedule> schedules = new HashMap<>();
     private @Nullable Trixel trixel;
@@ -127,7 +129,8 @@ public final class RowScanner implements TileScanner {
     }
 
     private static boolean readsDriver(Expression condition) {
-        return condition.contains(part -> part instanceof Expression.Value value && value.join() == Expression.Value.DRIVER);
+        return condition.contains(
+                part -> part instanceof Expression.Value value && value.join() == Expression.Value.DRIVER);
     }
 
     @Override
@@ -185,19 +188,22 @@ public final class RowScanner implements TileScanner {
         Map<PatchFootprint, List<GridPatch>> stacks = new LinkedHashMap<>();
         for (Patch each : patches) {
             GridPatch patch = (GridPatch) each;
-            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>()).add(patch);
+            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>())
+                    .add(patch);
             var _ = scheduleOf(patch, 0);
         }
         Comparator<PatchFootprint> byCorner =
                 Comparator.comparingInt(PatchFootprint::firstRow).thenComparingInt(PatchFootprint::firstColumn);
-        List<PatchFootprint> footprints = stacks.keySet().stream().sorted(byCorner).toList();
+        List<PatchFootprint> footprints =
+                stacks.keySet().stream().sorted(byCorner).toList();
         for (int i = 0; i < footprints.size(); i++) {
             PatchFootprint footprint = footprints.get(i);
             List<GridPatch> stack = stacks.getOrDefault(footprint, List.of());
             if (!tryToScan(footprint, stack)) {
                 declined.addAll(stack);
             }
-            if (declined.isEmpty() && (i + 1 == footprints.size() || byCorner.compare(footprint, footprints.get(i + 1)) < 0)) {
+            if (declined.isEmpty()
+                    && (i + 1 == footprints.size() || byCorner.compare(footprint, footprints.get(i + 1)) < 0)) {
                 settler.ifPresent(each -> each.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
             }
         }
@@ -205,12 +211,17 @@ public final class RowScanner implements TileScanner {
 
     private Schedule scheduleOf(RunningSteps.Run run) {
         GridPatch patch = (GridPatch) run.patch();
-        return scheduleOf(patch, Integer.expand((int) ((1L << run.end()) - (1L << run.first())), patch.slots().visible()));
+        return scheduleOf(
+                patch,
+                Integer.expand(
+                        (int) ((1L << run.end()) - (1L << run.first())),
+                        patch.slots().visible()));
     }
 
     private Schedule scheduleOf(GridPatch patch, int runningSteps) {
         return schedules.computeIfAbsent(
-                new Times(patch.stepTimes(), patch.slots(), runningSteps), _ -> new Schedule(patch, runningSteps, periods, partners));
+                new Times(patch.stepTimes(), patch.slots(), runningSteps),
+                _ -> new Schedule(patch, runningSteps, periods, partners));
     }
 
     private Layout layoutOf(PatchFootprint footprint) {
@@ -241,7 +252,9 @@ public final class RowScanner implements TileScanner {
     private void scan(GridPatch patch, Layout layout, Schedule schedule) {
         schedule.count(layout, state.cellCounts());
         List<BandGroups> layers = layout.groups.layers();
-        for (int number = running.isEmpty() && bounds.rulesOut(patch) ? visit.visits() : 0; number < visit.visits(); number++) {
+        for (int number = running.isEmpty() && bounds.rulesOut(patch) ? visit.visits() : 0;
+                number < visit.visits();
+                number++) {
             for (Pass pass : visit.moveToVisit(number) ? schedule.passes(visit, uniforms) : List.<Pass>of()) {
                 if (running.isPresent()) {
                     running.get().enterPass(number, layers.size());

@@ -1,19 +1,20 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.compute.rows.loops.Fold;
-import com.google.common.primitives.Ints;
-import static org.trixel.piece.rows.Sheet.LANES;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import static org.trixel.piece.GridPatch.ROWS;
-import org.trixel.model.dataset.RectilinearGrid;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.compute.stencil.StencilLine;
-import org.trixel.compute.rows.loops.StencilLoops;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.rows.loops.Fold;
+import org.trixel.compute.rows.loops.StencilLoops;
+import org.trixel.compute.stencil.StencilLine;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /**
  * Partners that lie in runs along the partner's rows, a run for each driving column: those of {@code radius}, and the
@@ -26,7 +27,8 @@ final class RunStencil implements Stencil {
 
     private final long[] cells;
     private final CanvasColumns columns;
-    private final List<List<Runs>> byRow = Stream.<List<Runs>>generate(ArrayList::new).limit(ROWS).toList();
+    private final List<List<Runs>> byRow =
+            Stream.<List<Runs>>generate(ArrayList::new).limit(ROWS).toList();
     private final int[][] partnerRows = new int[ROWS][];
     private final double[][] counts = new double[ROWS][];
     private final long[] unmatched;
@@ -72,7 +74,8 @@ final class RunStencil implements Stencil {
             return null;
         }
         RunStencil stencil = new RunStencil(
-                cells, least < end ? CanvasColumns.between(grid, least, end, true) : CanvasColumns.between(grid, 0, 1, true));
+                cells,
+                least < end ? CanvasColumns.between(grid, least, end, true) : CanvasColumns.between(grid, 0, 1, true));
         lines.forEach(stencil::add);
         return stencil.finish().depth * (long) stencil.columns.width() > Canvas.MAX_CELLS ? null : stencil;
     }
@@ -117,7 +120,9 @@ final class RunStencil implements Stencil {
                 terms += lines.get(i).longest;
             }
             maxTerms = Math.max(maxTerms, terms);
-            depth = lines.isEmpty() ? depth : Math.max(depth, Ints.max(partnerRows[row]) - Ints.min(partnerRows[row]) + 1);
+            depth = lines.isEmpty()
+                    ? depth
+                    : Math.max(depth, Ints.max(partnerRows[row]) - Ints.min(partnerRows[row]) + 1);
         }
         return this;
     }
@@ -198,7 +203,8 @@ final class RunStencil implements Stencil {
     }
 
     @Override
-    public void sweep(Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to) {
+    public void sweep(
+            Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to) {
         StencilLoops loops = StencilLoops.best();
         for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
             int wanted = levels[strip];
@@ -210,10 +216,34 @@ final class RunStencil implements Stencil {
                 int start = canvas.row(runs.partnerRow).start;
                 if (fold == Fold.ADD) {
                     loops.pick(fold, plane, start, canvas.stride, runs.to, runs.to, 0, x, wanted, out, to + x, STRIDE);
-                    loops.pick(Fold.SUBTRACT, plane, start, canvas.stride, runs.from, runs.to, 0, x, wanted, out, to + x, STRIDE);
+                    loops.pick(
+                            Fold.SUBTRACT,
+                            plane,
+                            start,
+                            canvas.stride,
+                            runs.from,
+                            runs.to,
+                            0,
+                            x,
+                            wanted,
+                            out,
+                            to + x,
+                            STRIDE);
                 }
                 for (int offset = 0; fold != Fold.ADD && offset < runs.longest; offset++) {
-                    loops.pick(fold, plane, start, canvas.stride, runs.from, runs.to, offset, x, wanted, out, to + x, STRIDE);
+                    loops.pick(
+                            fold,
+                            plane,
+                            start,
+                            canvas.stride,
+                            runs.from,
+                            runs.to,
+                            offset,
+                            x,
+                            wanted,
+                            out,
+                            to + x,
+                            STRIDE);
                 }
             }
         }

@@ -107,7 +107,8 @@ final class RunningLines {
     void readFrom(Formula.Leaves leaves) {
         List<Expression> expressions = new ArrayList<>(Lists.transform(values, RunningValue::start));
         for (ExpressionProgram.Input input : nexts.inputs()) {
-            expressions.add(input.expression() instanceof Expression.Running ? new Expression.Constant(0) : input.expression());
+            expressions.add(
+                    input.expression() instanceof Expression.Running ? new Expression.Constant(0) : input.expression());
         }
         inputs = new Formula(expressions, false, walk.line, leaves);
     }
@@ -125,7 +126,9 @@ final class RunningLines {
         GridPatch patch = (GridPatch) run.patch();
         restarts = 0;
         for (int step = run.first(); step < run.end(); step++) {
-            restarts |= order.restartsAt(patch.time(step, 0), periodBefore) ? 1 << patch.slots().storedStep(step) : 0;
+            restarts |= order.restartsAt(patch.time(step, 0), periodBefore)
+                    ? 1 << patch.slots().storedStep(step)
+                    : 0;
         }
         footprint = patch.rowMasks();
         for (int row = 1; row < GridPatch.ROWS; row++) {
@@ -158,7 +161,10 @@ final class RunningLines {
                 if (operands.get(i).expression() instanceof Expression.Running(int value)) {
                     System.arraycopy(current[value], 0, operands.get(i).values(), 0, parts * LANES);
                 } else {
-                    gather(inputs.register(current.length + i), step, operands.get(i).values());
+                    gather(
+                            inputs.register(current.length + i),
+                            step,
+                            operands.get(i).values());
                 }
             }
             nexts.run(parts * LANES);
@@ -206,13 +212,18 @@ final class RunningLines {
             int x = columnOfPart[part];
             int earlier = entries[x / LANES] & (1 << rowOfPart[part] * steps + step) - 1;
             System.arraycopy(
-                    register, RegisterLoops.startOf(entries, x) + LANES * Integer.bitCount(earlier), lanes, part * LANES, LANES);
+                    register,
+                    RegisterLoops.startOf(entries, x) + LANES * Integer.bitCount(earlier),
+                    lanes,
+                    part * LANES,
+                    LANES);
         }
     }
 
     private void record(double[] lanes, int step, double[] sheet) {
         for (int part = 0, steps = walk.line.slots.steps(); part < parts; part++) {
-            System.arraycopy(lanes, part * LANES, sheet, Sheet.index(columnOfPart[part], rowOfPart[part] * steps + step), LANES);
+            System.arraycopy(
+                    lanes, part * LANES, sheet, Sheet.index(columnOfPart[part], rowOfPart[part] * steps + step), LANES);
         }
     }
 
@@ -221,7 +232,17 @@ final class RunningLines {
         for (int strip = 0, to = 0; strip < STRIPS; to += LANES * Integer.bitCount(entries[strip++])) {
             int slots = entries[strip];
             RegisterLoops.best()
-                    .copy(history[value], strip * Sheet.STRIP, PLACES_OF_SLOTS, walk.line.keep, strip * LANES, slots, slots, register, to, LANES);
+                    .copy(
+                            history[value],
+                            strip * Sheet.STRIP,
+                            PLACES_OF_SLOTS,
+                            walk.line.keep,
+                            strip * LANES,
+                            slots,
+                            slots,
+                            register,
+                            to,
+                            LANES);
         }
     }
 }

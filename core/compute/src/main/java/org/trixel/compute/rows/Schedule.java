@@ -3,15 +3,15 @@ package org.trixel.compute.rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.trixel.compute.state.CellCounts;
-import org.trixel.piece.GridPatch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.trixel.compute.scan.PeriodFinder;
-import org.trixel.piece.rows.Slots;
-import org.trixel.job.group.ValueAxis;
 import org.trixel.compute.scan.VisitCursor;
+import org.trixel.compute.state.CellCounts;
+import org.trixel.job.group.ValueAxis;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.rows.Slots;
 
 /**
  * All that follows from the times of a driving patch: each step's period and partners' steps, and its {@link Pass}es at
@@ -102,7 +102,9 @@ final class Schedule {
         for (Pass pass : found) {
             pass.partnerSteps.addAll(stepMaps.computeIfAbsent(
                     pass.steps,
-                    steps -> Arrays.stream(partnerSteps).map(ofStep -> new StepMap(ofStep, steps)).toList()));
+                    steps -> Arrays.stream(partnerSteps)
+                            .map(ofStep -> new StepMap(ofStep, steps))
+                            .toList()));
         }
         return found;
     }

@@ -1,8 +1,9 @@
 package org.trixel.compute.rows;
 
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.compute.rows.loops.Fold;
 import static org.trixel.piece.rows.Sheet.LANES;
+
+import org.trixel.compute.rows.loops.Fold;
 
 /** Where the partners of one driving patch's cells lie in a {@link Canvas}, and how to sweep over them. */
 sealed interface Stencil permits RunStencil, WindowStencil {

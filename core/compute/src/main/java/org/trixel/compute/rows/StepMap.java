@@ -1,7 +1,7 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
 import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import org.trixel.compute.cell.PartnerSteps;
 import org.trixel.piece.rows.Slots;
 

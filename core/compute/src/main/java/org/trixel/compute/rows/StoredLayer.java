@@ -1,14 +1,15 @@
 package org.trixel.compute.rows;
 
+import static java.util.Objects.requireNonNull;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.piece.GridPatch;
 import static org.trixel.piece.rows.Sheet.LANES;
+
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.piece.GridPatch;
 import org.trixel.piece.RowBuffer;
 import org.trixel.piece.rows.RowSource;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.compute.rows.loops.WordLoops;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Reads one layer of a patch in step with a {@link Line}. It does nothing until it is asked, so a layer that the filter
@@ -51,7 +52,8 @@ final class StoredLayer implements Operand {
 
     RowSource source() {
         if (source == null) {
-            source = requireNonNull(patch).rows(layer, Integer.compress(steps, patch.slots().visible()), buffer);
+            source = requireNonNull(patch)
+                    .rows(layer, Integer.compress(steps, patch.slots().visible()), buffer);
             decoded.codings = source.codings();
         }
         return source;

@@ -1,7 +1,8 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
 import static org.trixel.piece.rows.Sheet.LANES;
+
+import java.util.Arrays;
 import org.trixel.compute.rows.loops.StencilLoops;
 
 /** One {@link StencilLoops.Part} of a {@link Canvas}'s values, or the prefix sums of that, laid out as those are. */

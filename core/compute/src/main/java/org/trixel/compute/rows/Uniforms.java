@@ -1,9 +1,9 @@
 package org.trixel.compute.rows;
 
 import java.util.ArrayList;
-import org.trixel.job.expression.Expression;
 import java.util.List;
 import org.trixel.compute.scan.VisitCursor;
+import org.trixel.job.expression.Expression;
 
 /** The parts of a job's formulas that depend on the time and the visit alone. They are evaluated once for each step. */
 final class Uniforms {

@@ -1,20 +1,21 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
-import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.piece.rows.Coding;
-import org.trixel.job.expression.Expression;
-import org.trixel.compute.eval.ExpressionInputs;
-import java.util.stream.IntStream;
-import static org.trixel.piece.rows.Sheet.LANES;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
-import org.trixel.piece.rows.Slots;
-import java.util.function.Supplier;
+import static org.trixel.piece.GridPatch.COLUMNS;
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import com.google.common.base.Suppliers;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.ThresholdCondition;
 import org.trixel.compute.rows.loops.WordLoops;
+import org.trixel.job.expression.Expression;
+import org.trixel.piece.rows.Coding;
+import org.trixel.piece.rows.Slots;
 
 /** Predicate pushdown: a condition on one stored value, which is tested on its classes or its codes where it can be. */
 final class ValueCondition implements Condition {
@@ -37,7 +38,9 @@ final class ValueCondition implements Condition {
         operand = leaves.operandOf(ExpressionInputs.of(condition).values().getFirst());
         general = Suppliers.memoize(() -> Condition.byFormula(condition, line, leaves));
         threshold = ThresholdCondition.of(condition).orElse(null);
-        passingClasses = IntStream.range(0, CLASSES).map(number -> holdsFor(condition, number) ? 1 << number : 0).sum();
+        passingClasses = IntStream.range(0, CLASSES)
+                .map(number -> holdsFor(condition, number) ? 1 << number : 0)
+                .sum();
         holdsForMissing = holdsFor(condition, Double.NaN);
     }
 
@@ -74,8 +77,14 @@ final class ValueCondition implements Condition {
         }
         for (int i = 0; i < codings.size(); i++) {
             if (ranges[2 * i] <= ranges[2 * i + 1]) {
-                WordLoops.best().selectBetween(
-                        decoded.sheet.codes(), decoded.live, codings.get(i).slots(), ranges[2 * i], ranges[2 * i + 1], words);
+                WordLoops.best()
+                        .selectBetween(
+                                decoded.sheet.codes(),
+                                decoded.live,
+                                codings.get(i).slots(),
+                                ranges[2 * i],
+                                ranges[2 * i + 1],
+                                words);
             }
         }
     }

@@ -1,19 +1,20 @@
 package org.trixel.compute.rows;
 
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.groups.GroupRuns;
-import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
-import org.jspecify.annotations.Nullable;
-import org.trixel.compute.state.PairState;
 import org.trixel.compute.rows.loops.RegisterLoops;
 import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.state.PairState;
 import org.trixel.compute.state.ValueState;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
-import java.util.function.IntConsumer;
 /** Lists the kept cells of a register with their groups, run by run, for the states that take values one by one. */
 final class ValueLists {
     private static final int LENGTH = ExpressionProgram.LENGTH;
@@ -58,7 +59,8 @@ final class ValueLists {
                 int end = loops.list(register, entries, keep, slots, runs.start(run), runs.end(run), firsts, count);
                 if (end > count) {
                     if (second != null) {
-                        var _ = loops.list(second, entries, keep, slots, runs.start(run), runs.end(run), seconds, count);
+                        var _ = loops.list(
+                                second, entries, keep, slots, runs.start(run), runs.end(run), seconds, count);
                     }
                     Arrays.fill(groupIndexes, count, end, state.groupIndexOf(keyOffset + runs.group(run)));
                     count = end;

@@ -1,7 +1,7 @@
 package org.trixel.compute.rows;
 
-import org.trixel.piece.rows.Coding;
 import java.util.List;
+import org.trixel.piece.rows.Coding;
 
 /**
  * What the bounds of some codings prove about their values, for sums in fixed point.
@@ -30,7 +30,9 @@ record ValueSpan(int top, int quantum) {
             return new ValueSpan(top, ofNumbers);
         }
         // Rounding only ever gives a multiple of a coarser quantum.
-        int ofTerms = Math.min(ofNumbers + lowestBit(coding.packing().scale()), lowestBit(coding.packing().offset()));
+        int ofTerms = Math.min(
+                ofNumbers + lowestBit(coding.packing().scale()),
+                lowestBit(coding.packing().offset()));
         return new ValueSpan(top, Math.max(ofTerms, ulpBetween(first, last, 52)));
     }
 
@@ -44,9 +46,12 @@ record ValueSpan(int top, int quantum) {
                 int ofStep = coding.origin() == 0 ? Math.getExponent(coding.step()) - 23 : ofTerms;
                 yield Math.max(Math.max(ofTerms, ofStep), ulpBetween(first, last, 23));
             }
-            case FLOAT -> Math.max(Math.getExponent(Float.intBitsToFloat(coding.gap())) - 23, ulpBetween(first, last, 23));
-            case DOUBLE -> Math.max(
-                    Math.getExponent(Double.longBitsToDouble((long) coding.gap() << Integer.SIZE)) - 52, ulpBetween(first, last, 52));
+            case FLOAT ->
+                Math.max(Math.getExponent(Float.intBitsToFloat(coding.gap())) - 23, ulpBetween(first, last, 23));
+            case DOUBLE ->
+                Math.max(
+                        Math.getExponent(Double.longBitsToDouble((long) coding.gap() << Integer.SIZE)) - 52,
+                        ulpBetween(first, last, 52));
         };
     }
 

@@ -1,10 +1,11 @@
 package org.trixel.compute.rows;
 
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.piece.GridPatch;
+
 import org.trixel.compute.groups.BandGroups;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
+import org.trixel.piece.GridPatch;
 import org.trixel.piece.rows.Slots;
 
 /** What a scan has in hand: one {@link Pass} down the lines of one driving patch. All its operators share this. */

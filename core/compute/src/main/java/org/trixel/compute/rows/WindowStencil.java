@@ -1,17 +1,18 @@
 package org.trixel.compute.rows;
 
-import java.util.Arrays;
+import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
 import static org.trixel.piece.GridPatch.COLUMNS;
-import org.trixel.compute.rows.loops.Fold;
-import org.trixel.model.dataset.GridExtents;
-import java.util.stream.IntStream;
 import static org.trixel.piece.rows.Sheet.LANES;
-import org.trixel.job.join.Match;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PatchFootprint;
-import org.trixel.model.dataset.RectilinearGrid;
-import static org.trixel.compute.rows.loops.WordLoops.STRIPS;
+import org.trixel.compute.rows.loops.Fold;
 import org.trixel.compute.rows.loops.StencilLoops;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /** The same box of rows and columns round every cell. It is swept down the columns, and then along the row. */
 final class WindowStencil implements Stencil {
@@ -46,7 +47,8 @@ final class WindowStencil implements Stencil {
         long any = Arrays.stream(cells).reduce(0, (some, others) -> some | others);
         int from = Long.numberOfTrailingZeros(any) & -LANES;
         int to = COLUMNS - (Long.numberOfLeadingZeros(any) & -LANES);
-        columns = CanvasColumns.between(grid, footprint.firstColumn() + from - reach, footprint.firstColumn() + to + reach, wraps);
+        columns = CanvasColumns.between(
+                grid, footprint.firstColumn() + from - reach, footprint.firstColumn() + to + reach, wraps);
         start = footprint.firstColumn() - reach - columns.origin();
         across = IntStream.rangeClosed(0, 2 * reach).toArray();
         down = new int[2 * rows + 1];
@@ -128,7 +130,8 @@ final class WindowStencil implements Stencil {
     }
 
     @Override
-    public void sweep(Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to) {
+    public void sweep(
+            Fold fold, Canvas canvas, double[] plane, int row, int[] levels, double[] scratch, double[] out, int to) {
         StencilLoops loops = StencilLoops.best();
         int height = end(row) - first(row);
         for (int i = 0; i < height; i++) {
@@ -140,12 +143,32 @@ final class WindowStencil implements Stencil {
                 wanted |= other >= firstStrip(strip) && other < endStrip(strip) ? levels[strip] : 0;
             }
             if (wanted != 0) {
-                loops.fold(fold, plane, other * LANES, canvas.stride, down, height, wanted, scratch, other * LANES, canvas.stride);
+                loops.fold(
+                        fold,
+                        plane,
+                        other * LANES,
+                        canvas.stride,
+                        down,
+                        height,
+                        wanted,
+                        scratch,
+                        other * LANES,
+                        canvas.stride);
             }
         }
         for (int strip = 0, x = 0; strip < STRIPS; strip++, x += LANES) {
             if (levels[strip] != 0) {
-                loops.fold(fold, scratch, start + x, canvas.stride, across, across.length, levels[strip], out, to + x, STRIDE);
+                loops.fold(
+                        fold,
+                        scratch,
+                        start + x,
+                        canvas.stride,
+                        across,
+                        across.length,
+                        levels[strip],
+                        out,
+                        to + x,
+                        STRIDE);
             }
         }
     }

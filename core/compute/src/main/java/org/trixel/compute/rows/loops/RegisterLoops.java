@@ -29,7 +29,16 @@ public class RegisterLoops {
      * @param among the slots that {@code out} has a place for, {@code stride} apart from {@code to} on
      */
     public void widen(
-            Coding coding, int[] codes, int[] lows, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
+            Coding coding,
+            int[] codes,
+            int[] lows,
+            int[] words,
+            int x,
+            int slots,
+            int among,
+            double[] out,
+            int to,
+            int stride) {
         for (; slots != 0; slots &= slots - 1) {
             int from = Sheet.index(x, Integer.numberOfTrailingZeros(slots));
             int at = to + stride * rank(slots, among);
@@ -43,7 +52,16 @@ public class RegisterLoops {
 
     /** As {@link #widen}, for values that are doubles already. Those of a slot are at {@code from + offsets[slot]}. */
     public void copy(
-            double[] in, int from, int[] offsets, int[] words, int x, int slots, int among, double[] out, int to, int stride) {
+            double[] in,
+            int from,
+            int[] offsets,
+            int[] words,
+            int x,
+            int slots,
+            int among,
+            double[] out,
+            int to,
+            int stride) {
         for (; slots != 0; slots &= slots - 1) {
             int start = from + offsets[Integer.numberOfTrailingZeros(slots)];
             int at = to + stride * rank(slots, among);
@@ -57,7 +75,8 @@ public class RegisterLoops {
      * Appends a register's values at some slots, of the cells in a range of columns whose bits are set, in an order that
      * depends on those alone. Returns the list's new length, and may overwrite a strip more.
      */
-    public int list(double[] register, int[] entries, int[] words, int slots, int from, int to, double[] out, int length) {
+    public int list(
+            double[] register, int[] entries, int[] words, int slots, int from, int to, double[] out, int length) {
         for (int x = from; x < to; x++) {
             int first = startOf(entries, x);
             for (int left = words[x] & slots & entries[x / LANES]; left != 0; left &= left - 1) {
@@ -70,9 +89,10 @@ public class RegisterLoops {
     /** Where a column's first value is in a register. */
     public static int startOf(int[] entries, int x) {
         return x % LANES
-                + LANES * ((x >= LANES ? Integer.bitCount(entries[0]) : 0)
-                        + (x >= 2 * LANES ? Integer.bitCount(entries[1]) : 0)
-                        + (x >= 3 * LANES ? Integer.bitCount(entries[2]) : 0));
+                + LANES
+                        * ((x >= LANES ? Integer.bitCount(entries[0]) : 0)
+                                + (x >= 2 * LANES ? Integer.bitCount(entries[1]) : 0)
+                                + (x >= 3 * LANES ? Integer.bitCount(entries[2]) : 0));
     }
 
     /** Of the lowest of some slots. */
@@ -95,7 +115,8 @@ public class RegisterLoops {
                 loops.widen(coding, codes, codes, words, 0, 0x1234, -1, out, 0, LANES);
             }
             loops.copy(out, 0, offsets, words, 0, 0x1234, -1, out, 0, LANES);
-            var _ = loops.list(out, entries, words, 0xff, 3, 61, out, 0) + loops.list(out, entries, words, 1, 9, 10, out, 0);
+            var _ = loops.list(out, entries, words, 0xff, 3, 61, out, 0)
+                    + loops.list(out, entries, words, 1, 9, 10, out, 0);
         };
     }
 }

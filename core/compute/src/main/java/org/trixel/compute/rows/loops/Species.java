@@ -1,12 +1,12 @@
 package org.trixel.compute.rows.loops;
 
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
+
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 import jdk.incubator.vector.LongVector;
-
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.trixel.piece.simd.PreferredSpecies;
@@ -33,11 +33,14 @@ final class Species {
 
     /** The numbers of the codes of floats. */
     static DoubleVector floatsAt(int[] codes, int at) {
-        return (DoubleVector) flip(IntVector.fromArray(HALF_INTS, codes, at)).convertShape(VectorOperators.F2D, DOUBLES, 0);
+        return (DoubleVector)
+                flip(IntVector.fromArray(HALF_INTS, codes, at)).convertShape(VectorOperators.F2D, DOUBLES, 0);
     }
 
     static FloatVector flip(IntVector codes) {
-        return codes.lanewise(VectorOperators.XOR, codes.lanewise(VectorOperators.ASHR, 31).lanewise(VectorOperators.LSHR, 1))
+        return codes.lanewise(
+                        VectorOperators.XOR,
+                        codes.lanewise(VectorOperators.ASHR, 31).lanewise(VectorOperators.LSHR, 1))
                 .reinterpretAsFloats();
     }
 
@@ -59,6 +62,9 @@ final class Species {
 
     /** Adds a limb that has been summed on top of its magic number. */
     static void addTo(long[] totals, int at, DoubleVector limb, double magic) {
-        limb.reinterpretAsLongs().sub(Double.doubleToRawLongBits(magic)).add(LongVector.fromArray(LONGS, totals, at)).intoArray(totals, at);
+        limb.reinterpretAsLongs()
+                .sub(Double.doubleToRawLongBits(magic))
+                .add(LongVector.fromArray(LONGS, totals, at))
+                .intoArray(totals, at);
     }
 }

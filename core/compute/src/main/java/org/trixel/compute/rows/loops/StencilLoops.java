@@ -1,8 +1,9 @@
 package org.trixel.compute.rows.loops;
 
+import static org.trixel.piece.rows.Sheet.LANES;
+
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import static org.trixel.piece.rows.Sheet.LANES;
 import org.trixel.job.join.Reduce;
 import org.trixel.piece.simd.VectorKernels;
 
@@ -65,7 +66,16 @@ public class StencilLoops {
 
     /** Writes the sum or an extreme of the strips at some offsets. */
     public void fold(
-            Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] offsets,
+            int count,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane++) {
@@ -83,14 +93,46 @@ public class StencilLoops {
      * negative, and one for which an offset other than 0 reaches its end.
      */
     public void pick(
-            Fold fold, double[] in, int from, int stride, int[] places, int[] ends, int offset, int x, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] places,
+            int[] ends,
+            int offset,
+            int x,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (int lane = 0; lane < LANES; lane++) {
-            pickOne(fold, in, from, stride, places[x + lane], ends[x + lane], offset, levels, out, to + lane, outStride);
+            pickOne(
+                    fold,
+                    in,
+                    from,
+                    stride,
+                    places[x + lane],
+                    ends[x + lane],
+                    offset,
+                    levels,
+                    out,
+                    to + lane,
+                    outStride);
         }
     }
 
     static void pickOne(
-            Fold fold, double[] in, int from, int stride, int place, int end, int offset, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int place,
+            int end,
+            int offset,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (; levels != 0 && place >= 0 && (offset == 0 || place + offset < end); levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             int at = to + outStride * level;
@@ -104,7 +146,17 @@ public class StencilLoops {
      * @param counts by column: how many partners it has at one step, and {@code times} how many steps count
      */
     public void finish(
-            Reduce reduce, double[] highs, double[] lows, double[] missing, double[] counts, double times, int x, int levels, int stride, double[] out, int to) {
+            Reduce reduce,
+            double[] highs,
+            double[] lows,
+            double[] missing,
+            double[] counts,
+            double times,
+            int x,
+            int levels,
+            int stride,
+            double[] out,
+            int to) {
         for (; levels != 0; levels &= levels - 1) {
             int first = x + stride * Integer.numberOfTrailingZeros(levels);
             for (int lane = 0, at = first; lane < LANES; lane++, at++) {

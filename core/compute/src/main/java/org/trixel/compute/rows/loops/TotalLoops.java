@@ -54,7 +54,16 @@ public class TotalLoops {
 
     /** Adds the bits of {@code code * scale + offset + lift}, less a bias, at the live slots. */
     public void sumPacked(
-            int[] codes, int[] words, int[] live, int[] sets, int setCount, double scale, double offset, double lift, long bias, long[] sums) {
+            int[] codes,
+            int[] words,
+            int[] live,
+            int[] sets,
+            int setCount,
+            double scale,
+            double offset,
+            double lift,
+            long bias,
+            long[] sums) {
         for (int set = 0; set < setCount; set++) {
             for (int x = 0; x < COLUMNS; x++) {
                 for (int left = words[x] & live[x / LANES] & sets[set]; left != 0; left &= left - 1) {
@@ -91,14 +100,23 @@ public class TotalLoops {
 
     /** Adds the squares of codes at the live slots as float32, in two limbs, of which the first has this magic number. */
     public void sumFloatSquares(
-            int[] codes, int[] words, int[] live, int[] sets, int setCount, FloatScale scale, double magic, long[] highs, long[] lows) {
+            int[] codes,
+            int[] words,
+            int[] live,
+            int[] sets,
+            int setCount,
+            FloatScale scale,
+            double magic,
+            long[] highs,
+            long[] lows) {
         forEach(codes, words, live, sets, setCount, (code, at) -> {
             double number = scale.number(code);
             Limbs.add(Limbs.add(number * number, magic, highs, at), magic * NEXT, lows, at);
         });
     }
 
-    public void boundCodes(int[] codes, int[] words, int[] live, int[] sets, int setCount, int[] least, int[] greatest) {
+    public void boundCodes(
+            int[] codes, int[] words, int[] live, int[] sets, int setCount, int[] least, int[] greatest) {
         forEach(codes, words, live, sets, setCount, (code, at) -> {
             least[at] = Math.min(least[at], code);
             greatest[at] = Math.max(greatest[at], code);
@@ -146,7 +164,9 @@ public class TotalLoops {
         for (int strip = 0, first = 0; strip < STRIPS; first += LANES * Integer.bitCount(entries[strip++])) {
             for (int set = 0; set < setCount; set++) {
                 for (int left = entries[strip] & sets[set]; left != 0; left &= left - 1) {
-                    for (int lane = 0, at = first + LANES * RegisterLoops.rank(left, entries[strip]); lane < LANES; lane++) {
+                    for (int lane = 0, at = first + LANES * RegisterLoops.rank(left, entries[strip]);
+                            lane < LANES;
+                            lane++) {
                         if (!Double.isNaN(register[at + lane])) {
                             action.accept(register[at + lane], set * COLUMNS + strip * LANES + lane);
                         }

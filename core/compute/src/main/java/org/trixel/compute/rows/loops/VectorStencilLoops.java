@@ -1,22 +1,23 @@
 package org.trixel.compute.rows.loops;
 
-import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
-import jdk.incubator.vector.DoubleVector;
 import static jdk.incubator.vector.VectorOperators.GE;
-import static org.trixel.compute.rows.loops.Species.HALF;
-import static org.trixel.compute.rows.loops.Species.HALF_INTS;
 import static jdk.incubator.vector.VectorOperators.I2L;
-import jdk.incubator.vector.IntVector;
-import static org.trixel.piece.rows.Sheet.LANES;
-import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 import static jdk.incubator.vector.VectorOperators.LSHL;
-import jdk.incubator.vector.LongVector;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.NE;
-import org.trixel.job.join.Reduce;
-import jdk.incubator.vector.VectorMask;
+import static org.trixel.compute.rows.loops.Species.HALF;
+import static org.trixel.compute.rows.loops.Species.HALF_INTS;
 import static org.trixel.compute.rows.loops.Species.WIDE;
+import static org.trixel.piece.rows.Sheet.LANES;
+import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
+import static org.trixel.piece.simd.PreferredSpecies.LONGS;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import org.trixel.job.join.Reduce;
 
 final class VectorStencilLoops extends StencilLoops {
     @Override
@@ -45,7 +46,9 @@ final class VectorStencilLoops extends StencilLoops {
     @Override
     public void split(Part part, double magic, double[] in, int from, int stride, int levels, double[] out) {
         for (; levels != 0; levels &= levels - 1) {
-            for (int lane = 0, first = from + stride * Integer.numberOfTrailingZeros(levels); lane < LANES; lane += HALF) {
+            for (int lane = 0, first = from + stride * Integer.numberOfTrailingZeros(levels);
+                    lane < LANES;
+                    lane += HALF) {
                 DoubleVector values = DoubleVector.fromArray(DOUBLES, in, first + lane);
                 VectorMask<Double> areMissing = values.compare(NE, values);
                 values = values.blend(0, areMissing);
@@ -62,7 +65,16 @@ final class VectorStencilLoops extends StencilLoops {
 
     @Override
     public void fold(
-            Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] offsets,
+            int count,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         if (fold == Fold.ADD) {
             add(in, from, stride, offsets, count, levels, out, to, outStride);
         } else {
@@ -70,7 +82,16 @@ final class VectorStencilLoops extends StencilLoops {
         }
     }
 
-    private static void add(double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+    private static void add(
+            double[] in,
+            int from,
+            int stride,
+            int[] offsets,
+            int count,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
             for (int lane = 0; lane < LANES; lane += WIDE) {
@@ -88,7 +109,16 @@ final class VectorStencilLoops extends StencilLoops {
     }
 
     private static void bound(
-            Fold fold, double[] in, int from, int stride, int[] offsets, int count, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] offsets,
+            int count,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         double sign = fold == Fold.LEAST ? -1 : 1;
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
@@ -96,8 +126,10 @@ final class VectorStencilLoops extends StencilLoops {
                 DoubleVector some = DoubleVector.broadcast(DOUBLES, Double.NEGATIVE_INFINITY);
                 DoubleVector more = some;
                 for (int left = count, first = from + stride * level + lane; left != 0; left = left - 1 & 0xffffff) {
-                    DoubleVector values = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1]).mul(sign);
-                    DoubleVector others = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1] + HALF).mul(sign);
+                    DoubleVector values = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1])
+                            .mul(sign);
+                    DoubleVector others = DoubleVector.fromArray(DOUBLES, in, first + offsets[left - 1] + HALF)
+                            .mul(sign);
                     some = some.blend(values, some.lt(values));
                     more = more.blend(others, more.lt(others));
                 }
@@ -110,7 +142,18 @@ final class VectorStencilLoops extends StencilLoops {
     /** One permutation serves a vector whose places lie within one vector, as they do unless the partner is finer. */
     @Override
     public void pick(
-            Fold fold, double[] in, int from, int stride, int[] places, int[] ends, int offset, int x, int levels, double[] out, int to, int outStride) {
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] places,
+            int[] ends,
+            int offset,
+            int x,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
         for (int lane = 0; lane < LANES; lane += HALF) {
             IntVector starts = IntVector.fromArray(HALF_INTS, places, x + lane);
             IntVector limits = IntVector.fromArray(HALF_INTS, ends, x + lane).add(offset == 0 ? 1 : -offset);
@@ -121,7 +164,20 @@ final class VectorStencilLoops extends StencilLoops {
                 continue;
             }
             if (greatest - least < HALF) {
-                permute(fold, in, from + least + offset, stride, places, ends, offset, least, x + lane, levels, out, to + lane, outStride);
+                permute(
+                        fold,
+                        in,
+                        from + least + offset,
+                        stride,
+                        places,
+                        ends,
+                        offset,
+                        least,
+                        x + lane,
+                        levels,
+                        out,
+                        to + lane,
+                        outStride);
                 continue;
             }
             for (int i = lane; i < lane + HALF; i++) {
@@ -131,19 +187,36 @@ final class VectorStencilLoops extends StencilLoops {
     }
 
     private static void permute(
-            Fold fold, double[] in, int from, int stride, int[] places, int[] ends, int offset, int least, int x, int levels, double[] out, int to, int outStride) {
-        LongVector starts = (LongVector) IntVector.fromArray(HALF_INTS, places, x).convertShape(I2L, LONGS, 0);
+            Fold fold,
+            double[] in,
+            int from,
+            int stride,
+            int[] places,
+            int[] ends,
+            int offset,
+            int least,
+            int x,
+            int levels,
+            double[] out,
+            int to,
+            int outStride) {
+        LongVector starts =
+                (LongVector) IntVector.fromArray(HALF_INTS, places, x).convertShape(I2L, LONGS, 0);
         LongVector limits = (LongVector) IntVector.fromArray(HALF_INTS, ends, x).convertShape(I2L, LONGS, 0);
-        VectorMask<Double> areTaken = starts.compare(GE, 0).and(starts.lt(limits.add(offset == 0 ? 1 : -offset))).cast(DOUBLES);
+        VectorMask<Double> areTaken = starts.compare(GE, 0)
+                .and(starts.lt(limits.add(offset == 0 ? 1 : -offset)))
+                .cast(DOUBLES);
         // Each double moves as two ints.
         LongVector lowHalves = starts.sub(least).and(HALF - 1).lanewise(LSHL, 1);
-        IntVector halves = lowHalves.or(lowHalves.add(1).lanewise(LSHL, Integer.SIZE)).reinterpretAsInts();
+        IntVector halves =
+                lowHalves.or(lowHalves.add(1).lanewise(LSHL, Integer.SIZE)).reinterpretAsInts();
         boolean replaces = fold == Fold.REPLACE;
         boolean adds = fold == Fold.ADD || fold == Fold.SUBTRACT;
         double sign = fold == Fold.SUBTRACT || fold == Fold.LEAST ? -1 : 1;
         for (; levels != 0; levels &= levels - 1) {
             int level = Integer.numberOfTrailingZeros(levels);
-            DoubleVector values = halves.selectFrom(DoubleVector.fromArray(DOUBLES, in, from + stride * level).reinterpretAsInts())
+            DoubleVector values = halves.selectFrom(DoubleVector.fromArray(DOUBLES, in, from + stride * level)
+                            .reinterpretAsInts())
                     .reinterpretAsDoubles();
             int at = to + outStride * level;
             DoubleVector results = DoubleVector.fromArray(DOUBLES, out, at);
@@ -152,19 +225,32 @@ final class VectorStencilLoops extends StencilLoops {
             } else if (adds) {
                 results.blend(results.add(values.mul(sign)), areTaken).intoArray(out, at);
             } else {
-                results.blend(values, results.mul(sign).lt(values.mul(sign)).and(areTaken)).intoArray(out, at);
+                results.blend(values, results.mul(sign).lt(values.mul(sign)).and(areTaken))
+                        .intoArray(out, at);
             }
         }
     }
 
     @Override
     public void finish(
-            Reduce reduce, double[] highs, double[] lows, double[] missing, double[] counts, double times, int x, int levels, int stride, double[] out, int to) {
+            Reduce reduce,
+            double[] highs,
+            double[] lows,
+            double[] missing,
+            double[] counts,
+            double times,
+            int x,
+            int levels,
+            int stride,
+            double[] out,
+            int to) {
         for (int lane = x; lane < x + LANES; lane += HALF) {
             DoubleVector all = DoubleVector.fromArray(DOUBLES, counts, lane).mul(times);
             for (int left = levels; left != 0; left &= left - 1) {
                 int at = lane + stride * Integer.numberOfTrailingZeros(left);
-                DoubleVector sums = DoubleVector.fromArray(DOUBLES, highs, at).add(DoubleVector.fromArray(DOUBLES, lows, at)).add(0.0);
+                DoubleVector sums = DoubleVector.fromArray(DOUBLES, highs, at)
+                        .add(DoubleVector.fromArray(DOUBLES, lows, at))
+                        .add(0.0);
                 DoubleVector present = all.sub(DoubleVector.fromArray(DOUBLES, missing, at));
                 if (reduce == Reduce.MEAN) {
                     sums.div(present).intoArray(out, to + at);

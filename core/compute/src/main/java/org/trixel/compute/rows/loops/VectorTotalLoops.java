@@ -1,30 +1,21 @@
 package org.trixel.compute.rows.loops;
 
-import java.util.stream.IntStream;
-import static jdk.incubator.vector.VectorOperators.LT;
-import jdk.incubator.vector.VectorMask;
-
-import static org.trixel.compute.rows.loops.RegisterLoops.startOf;
 import static jdk.incubator.vector.VectorOperators.F2D;
-import static org.trixel.compute.rows.loops.Species.longsAt;
-import static org.trixel.compute.rows.loops.Species.doublesAt;
-import static org.trixel.compute.rows.loops.Species.flip;
-import static org.trixel.compute.rows.loops.Species.termsAt;
-import static org.trixel.compute.rows.loops.Species.addTo;
-import static jdk.incubator.vector.VectorOperators.ASHR;
-import static jdk.incubator.vector.VectorOperators.GT;
-import static jdk.incubator.vector.VectorOperators.I2D;
 import static jdk.incubator.vector.VectorOperators.I2F;
-import static jdk.incubator.vector.VectorOperators.I2L;
-import static jdk.incubator.vector.VectorOperators.L2I;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
-import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.trixel.compute.rows.loops.RegisterLoops.rank;
+import static org.trixel.compute.rows.loops.RegisterLoops.startOf;
 import static org.trixel.compute.rows.loops.Species.HALF;
 import static org.trixel.compute.rows.loops.Species.HALF_INTS;
 import static org.trixel.compute.rows.loops.Species.WIDE;
+import static org.trixel.compute.rows.loops.Species.addTo;
+import static org.trixel.compute.rows.loops.Species.doublesAt;
+import static org.trixel.compute.rows.loops.Species.flip;
+import static org.trixel.compute.rows.loops.Species.longsAt;
+import static org.trixel.compute.rows.loops.Species.termsAt;
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.rows.Sheet.LANES;
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
@@ -32,16 +23,19 @@ import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.INTS;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.rows.Sheet;
 
 /** A cell that is not wanted adds zero, so every lane adds a magic number's bits as often, and those are taken off at once. */
 final class VectorTotalLoops extends TotalLoops {
     /** Takes the even lanes first, and then the odd ones. */
-    private static final int[] UNZIPPED = IntStream.range(0, WIDE).map(lane -> lane % HALF * 2 + lane / HALF).toArray();
+    private static final int[] UNZIPPED =
+            IntStream.range(0, WIDE).map(lane -> lane % HALF * 2 + lane / HALF).toArray();
 
     @Override
     public void sumFloats(
@@ -60,10 +54,12 @@ final class VectorTotalLoops extends TotalLoops {
                 }
                 int at = set * COLUMNS + x;
                 int count = Integer.bitCount(left);
-                IntVector high = IntVector.fromArray(INTS, highs, at).sub(count * Float.floatToRawIntBits(scale.high()));
+                IntVector high =
+                        IntVector.fromArray(INTS, highs, at).sub(count * Float.floatToRawIntBits(scale.high()));
                 IntVector low = IntVector.fromArray(INTS, lows, at).sub(count * Float.floatToRawIntBits(scale.low()));
                 do {
-                    IntVector some = IntVector.fromArray(INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left))
+                    IntVector some = IntVector.fromArray(
+                                    INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left))
                             .blend(0, kept.and(left & -left).eq(0));
                     FloatVector numbers;
                     if (areBits) {
@@ -74,7 +70,8 @@ final class VectorTotalLoops extends TotalLoops {
                     }
                     FloatVector rounded = numbers.add(highMagic);
                     high = high.add(rounded.reinterpretAsInts());
-                    low = low.add(numbers.sub(rounded.sub(highMagic)).add(lowMagic).reinterpretAsInts());
+                    low = low.add(
+                            numbers.sub(rounded.sub(highMagic)).add(lowMagic).reinterpretAsInts());
                     left &= left - 1;
                 } while (left != 0);
                 high.intoArray(highs, at);
@@ -85,7 +82,16 @@ final class VectorTotalLoops extends TotalLoops {
 
     @Override
     public void sumPacked(
-            int[] codes, int[] words, int[] live, int[] sets, int setCount, double scale, double offset, double lift, long bias, long[] sums) {
+            int[] codes,
+            int[] words,
+            int[] live,
+            int[] sets,
+            int setCount,
+            double scale,
+            double offset,
+            double lift,
+            long bias,
+            long[] sums) {
         LongVector biases = LongVector.broadcast(LONGS, bias);
         for (int x = 0; x < COLUMNS; x += WIDE) {
             LongVector kept = longsAt(words, x);
@@ -99,9 +105,17 @@ final class VectorTotalLoops extends TotalLoops {
                 LongVector more = sum;
                 do {
                     int from = first + LANES * Integer.numberOfTrailingZeros(left);
-                    sum = sum.add(doublesAt(codes, from).mul(scale).add(offset).add(lift).reinterpretAsLongs()
+                    sum = sum.add(doublesAt(codes, from)
+                            .mul(scale)
+                            .add(offset)
+                            .add(lift)
+                            .reinterpretAsLongs()
                             .blend(biases, kept.and(left & -left).eq(0)));
-                    more = more.add(doublesAt(codes, from + HALF).mul(scale).add(offset).add(lift).reinterpretAsLongs()
+                    more = more.add(doublesAt(codes, from + HALF)
+                            .mul(scale)
+                            .add(offset)
+                            .add(lift)
+                            .reinterpretAsLongs()
                             .blend(biases, keptToo.and(left & -left).eq(0)));
                     left &= left - 1;
                 } while (left != 0);
@@ -113,7 +127,15 @@ final class VectorTotalLoops extends TotalLoops {
 
     @Override
     public void sumFloatSquares(
-            int[] codes, int[] words, int[] live, int[] sets, int setCount, FloatScale scale, double magic, long[] highs, long[] lows) {
+            int[] codes,
+            int[] words,
+            int[] live,
+            int[] sets,
+            int setCount,
+            FloatScale scale,
+            double magic,
+            long[] highs,
+            long[] lows) {
         float step = scale.step();
         float rest = scale.rest();
         for (int x = 0; x < COLUMNS; x += HALF) {
@@ -126,7 +148,8 @@ final class VectorTotalLoops extends TotalLoops {
                 DoubleVector high = DoubleVector.broadcast(DOUBLES, magic);
                 DoubleVector low = DoubleVector.broadcast(DOUBLES, magic * NEXT);
                 do {
-                    IntVector some = IntVector.fromArray(HALF_INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left))
+                    IntVector some = IntVector.fromArray(
+                                    HALF_INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left))
                             .blend(0, kept.and(left & -left).eq(0));
                     FloatVector numbers;
                     if (step == 0) {
@@ -148,14 +171,16 @@ final class VectorTotalLoops extends TotalLoops {
     }
 
     @Override
-    public void boundCodes(int[] codes, int[] words, int[] live, int[] sets, int setCount, int[] least, int[] greatest) {
+    public void boundCodes(
+            int[] codes, int[] words, int[] live, int[] sets, int setCount, int[] least, int[] greatest) {
         for (int x = 0; x < COLUMNS; x += WIDE) {
             IntVector kept = IntVector.fromArray(INTS, words, x);
             for (int set = 0, to = x, first = Sheet.index(x, 0); set < setCount; set++, to += COLUMNS) {
                 IntVector low = IntVector.fromArray(INTS, least, to);
                 IntVector high = IntVector.fromArray(INTS, greatest, to);
                 for (int left = live[x / LANES] & sets[set]; left != 0; left &= left - 1) {
-                    IntVector some = IntVector.fromArray(INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
+                    IntVector some =
+                            IntVector.fromArray(INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
                     VectorMask<Integer> areIdle = kept.and(left & -left).eq(0);
                     low = low.min(some.blend(Integer.MAX_VALUE, areIdle));
                     high = high.max(some.blend(Integer.MIN_VALUE, areIdle));
@@ -177,8 +202,12 @@ final class VectorTotalLoops extends TotalLoops {
             for (int lane = 0; lane < LANES; lane += WIDE) {
                 IntVector found = IntVector.zero(INTS);
                 for (int left = slots, at = first + lane; left != 0; left &= left - 1, at += LANES) {
-                    LongVector some = DoubleVector.fromArray(DOUBLES, register, at).reinterpretAsLongs().sub(1);
-                    LongVector more = DoubleVector.fromArray(DOUBLES, register, at + HALF).reinterpretAsLongs().sub(1);
+                    LongVector some = DoubleVector.fromArray(DOUBLES, register, at)
+                            .reinterpretAsLongs()
+                            .sub(1);
+                    LongVector more = DoubleVector.fromArray(DOUBLES, register, at + HALF)
+                            .reinterpretAsLongs()
+                            .sub(1);
                     IntVector magnitudes = some.lanewise(LSHR, Integer.SIZE)
                             .or(more.and(-1L << Integer.SIZE))
                             .reinterpretAsInts()
@@ -187,7 +216,8 @@ final class VectorTotalLoops extends TotalLoops {
                     least = least.min(magnitudes);
                     // Zero becomes negative here, and so does NaN.
                     greatest = greatest.max(magnitudes.add(1 << 20));
-                    found = found.or(IntVector.zero(INTS).blend(left & -left, magnitudes.add(1).compare(LT, 0x7ff00001)));
+                    found = found.or(IntVector.zero(INTS)
+                            .blend(left & -left, magnitudes.add(1).compare(LT, 0x7ff00001)));
                 }
                 order.selectFrom(found).intoArray(words, x + lane);
             }

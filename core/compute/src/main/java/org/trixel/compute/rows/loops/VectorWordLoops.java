@@ -83,7 +83,8 @@ final class VectorWordLoops extends WordLoops {
             int first = Sheet.index(x, 0);
             for (int left = live[x / LANES] & slots; left != 0; left &= left - 1) {
                 IntVector some = IntVector.fromArray(INTS, codes, first + LANES * Integer.numberOfTrailingZeros(left));
-                found = found.or(IntVector.zero(INTS).blend(left & -left, some.add(shift).compare(LE, limit)));
+                found = found.or(
+                        IntVector.zero(INTS).blend(left & -left, some.add(shift).compare(LE, limit)));
             }
             found.intoArray(words, x);
         }
@@ -111,7 +112,9 @@ final class VectorWordLoops extends WordLoops {
     @Override
     public void share(int[] some, int[] others, int[] out, int to) {
         for (int x = 0; x < COLUMNS; x += WIDE) {
-            IntVector.fromArray(INTS, some, x).and(IntVector.fromArray(INTS, others, x)).intoArray(out, to + x);
+            IntVector.fromArray(INTS, some, x)
+                    .and(IntVector.fromArray(INTS, others, x))
+                    .intoArray(out, to + x);
         }
     }
 

@@ -1,10 +1,9 @@
 package org.trixel.compute.rows.loops;
 
-import java.util.stream.IntStream;
-
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.rows.Sheet.LANES;
 
+import java.util.stream.IntStream;
 import org.trixel.piece.rows.Sheet;
 import org.trixel.piece.simd.VectorKernels;
 
@@ -97,7 +96,9 @@ public class WordLoops {
     private static Runnable warmUpTask(WordLoops loops) {
         int[] words = new int[2 * COLUMNS];
         int[] live = {0, 1, 0x1234, 0xff};
-        int[] places = IntStream.range(0, COLUMNS).map(x -> x < 40 ? x / 4 : 2 * x - 70).toArray();
+        int[] places = IntStream.range(0, COLUMNS)
+                .map(x -> x < 40 ? x / 4 : 2 * x - 70)
+                .toArray();
         int[] found = new int[STRIPS];
         int[] codes = new Sheet(COLUMNS).codes();
         double[] register = new double[codes.length];
