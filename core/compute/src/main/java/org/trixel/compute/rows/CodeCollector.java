@@ -90,7 +90,7 @@ final class CodeCollector implements Collector {
         }
         words = walk.line.keep;
         for (int i = 0; i < terms.size(); i++) {
-            words = ((StoredLayer) terms.get(i).operand.get()).keptOf(words, valid);
+            words = ((LayerCursor) terms.get(i).operand.get()).keptOf(words, valid);
         }
     }
 
@@ -99,7 +99,7 @@ final class CodeCollector implements Collector {
         double greatest = constant;
         int quantum = ValueSpan.lowestBit(constant);
         for (Term term : terms) {
-            if (!(term.operand.get() instanceof StoredLayer stored)
+            if (!(term.operand.get() instanceof LayerCursor stored)
                     || !term.totals.tryToEnter(stored.source().codings())) {
                 return false;
             }
@@ -123,7 +123,7 @@ final class CodeCollector implements Collector {
         pending = walk.runs();
         WordLoops.best().count(words, NONE, walk.sets, walk.pass.classes, counts);
         for (int i = 0; i < terms.size(); i++) {
-            terms.get(i).totals.add((StoredLayer) terms.get(i).operand.get(), words);
+            terms.get(i).totals.add((LayerCursor) terms.get(i).operand.get(), words);
         }
     }
 

@@ -148,7 +148,7 @@ final class CodeMoments {
     }
 
     /** Takes the cells of some words, at the walk's chosen rows. */
-    void add(StoredLayer stored, int[] words) {
+    void add(LayerCursor stored, int[] words) {
         if (!moments.needsSums() && !moments.needsSquares() && !moments.needsExtremes()) {
             return;
         }

@@ -104,7 +104,7 @@ final class Formula {
         masked = expressions.stream()
                 .map(each -> values.stream().anyMatch(each::isMissingWith)
                         ? null
-                        : Canvas.withRoom(new double[0], ExpressionProgram.LENGTH))
+                        : Scratch.withRoom(new double[0], ExpressionProgram.LENGTH))
                 .toArray(double[][]::new);
         restValues = new double[expressions.size()][ROWS];
         Arrays.fill(restLatitudes, Double.NaN);

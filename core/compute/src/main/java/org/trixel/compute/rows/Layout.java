@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.groups.BandGroups;
 import org.trixel.compute.groups.PatchGroups;
 import org.trixel.compute.stencil.StencilFinder;
 import org.trixel.job.Job;
@@ -66,7 +67,7 @@ final class Layout {
         Reach reach = reaches.get(join);
         int elsewhere = 0;
         for (int row = 0; reach.unmatched > 0 && counted < cellCount && row < ROWS; row++) {
-            elsewhere += Long.bitCount(reach.stencil().unmatched(row) & ~groups.counted()[row]);
+            elsewhere += Long.bitCount(reach.sweep().unmatched(row) & ~groups.counted()[row]);
         }
         return reach.unmatched - elsewhere;
     }

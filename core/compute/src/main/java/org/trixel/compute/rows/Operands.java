@@ -51,7 +51,7 @@ final class Operands {
     /** One value's. Which operand serves it depends on the walk. */
     final class Choice implements Supplier<Operand> {
         private final Expression.Value value;
-        private final StoredLayer stored = new StoredLayer(walk.line);
+        private final LayerCursor stored = new LayerCursor(walk.line);
         private @Nullable JoinedValues joined;
         private Operand chosen = MISSING;
         private long stamp;
@@ -82,7 +82,7 @@ final class Operands {
                 stored.enter(patch, layer, walk.pass.steps);
                 return stored;
             }
-            joined = joined == null ? new JoinedValues(walk, join, partners.get(join), lines.get()) : joined;
+            joined = joined == null ? new JoinedValues(walk, join, partners.get(join), readers.get()) : joined;
             joined.enter(layer);
             return joined;
         }
@@ -91,8 +91,8 @@ final class Operands {
     private final Walk walk;
     private final List<Partner> partners;
     private final Map<Expression.Value, Choice> choices = new HashMap<>();
-    private @Nullable PartnerLines made;
-    private final Supplier<PartnerLines> lines = () -> made = made == null ? new PartnerLines() : made;
+    private @Nullable PartnerReaders made;
+    private final Supplier<PartnerReaders> readers = () -> made = made == null ? new PartnerReaders() : made;
 
     Operands(Walk walk, List<Partner> partners) {
         this.walk = walk;

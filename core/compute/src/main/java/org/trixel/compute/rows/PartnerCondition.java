@@ -40,7 +40,7 @@ final class PartnerCondition implements Condition {
     private final int whenMissing;
 
     private final Line partnerLine = new Line();
-    private final StoredLayer stored = new StoredLayer(partnerLine);
+    private final LayerCursor stored = new LayerCursor(partnerLine);
     private final Condition test;
     private final RecentValues<PatchKey, int[]> ofPatches =
             RecentValues.ofBytes(CACHE_BYTES, lines -> 100 + (long) Integer.BYTES * lines.length);
@@ -164,14 +164,13 @@ final class PartnerCondition implements Condition {
         WordLoops loops = WordLoops.best();
         for (Partner.Share share : block.shares()) {
             int[] lines = ofPatches.get(new PatchKey(share.held(), key.layer), this::testPatch);
-            int fold = share.held().slots.fold();
-            long[] cells = share.held().patch.rowMasks();
+            Partner.Held held = share.held();
             for (int row = 0; lines.length > 0 && row < ROWS; row++) {
-                int first = (row & fold - 1) * share.held().slots.steps();
-                if (cells[row] != 0) {
+                int first = held.firstSlotOf(row);
+                if (held.rows[row] != 0) {
                     loops.move(
                             lines,
-                            row / fold * COLUMNS,
+                            (row >> held.foldBits) * COLUMNS,
                             share.steps() << first,
                             share.shift() - first,
                             words,

@@ -27,21 +27,21 @@ final class Reach {
     final int unmatched;
 
     final long bytesHeld;
-    private final Supplier<Stencil> stencil;
+    private final Supplier<Sweep> sweep;
 
     private Reach(RectilinearGrid grid, long[] cells, PointMap points) {
         this.points = points;
         unmatched = points.unmatched;
         bytesHeld = POINT_BYTES;
-        stencil = Suppliers.memoize(() -> RunStencil.of(grid, cells, points));
+        sweep = Suppliers.memoize(() -> RunSweep.of(grid, cells, points));
     }
 
-    private Reach(Stencil stencil, long bytesHeld) {
+    private Reach(Sweep sweep, long bytesHeld) {
         this.bytesHeld = bytesHeld;
-        this.stencil = () -> stencil;
+        this.sweep = () -> sweep;
         points = null;
         unmatched = IntStream.range(0, ROWS)
-                .map(row -> Long.bitCount(stencil.unmatched(row)))
+                .map(row -> Long.bitCount(sweep.unmatched(row)))
                 .sum();
     }
 
@@ -53,8 +53,8 @@ final class Reach {
             case Match.Offset(int rows, int columns) ->
                 new Reach(grid, cells.rows(), PointMap.of(grid, layout, rows, columns));
             case Match.Window window -> {
-                Stencil stencil = WindowStencil.of(grid, window, cells);
-                yield stencil == null ? null : new Reach(stencil, POINT_BYTES);
+                Sweep sweep = WindowSweep.of(grid, window, cells);
+                yield sweep == null ? null : new Reach(sweep, POINT_BYTES);
             }
             case Match.Nearest _ -> {
                 List<StencilLine> lines = finder.orElseThrow().linesOf(cells);
@@ -67,11 +67,11 @@ final class Reach {
     }
 
     private static @Nullable Reach ofRuns(RectilinearGrid grid, PatchFootprint cells, List<StencilLine> lines) {
-        RunStencil stencil = RunStencil.of(grid, cells.rows(), lines);
-        return stencil == null ? null : new Reach(stencil, stencil.bytesHeld());
+        RunSweep sweep = RunSweep.of(grid, cells.rows(), lines);
+        return sweep == null ? null : new Reach(sweep, sweep.bytesHeld());
     }
 
-    Stencil stencil() {
-        return stencil.get();
+    Sweep sweep() {
+        return sweep.get();
     }
 }

@@ -1,6 +1,7 @@
 package org.trixel.compute.rows;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.trixel.piece.GridPatch.ROWS;
 
 import com.google.common.base.Suppliers;
@@ -50,6 +51,9 @@ import org.trixel.piece.rows.Slots;
 public final class RowScanner implements TileScanner {
     /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
     public static final long LAYOUT_BYTES = 2 << 20;
+
+    private static final Comparator<PatchFootprint> ROW_BY_ROW =
+            Comparator.comparingInt(PatchFootprint::firstRow).thenComparingInt(PatchFootprint::firstColumn);
 
     @SuppressWarnings("ArrayRecordComponent") // Patches of one piece share the very same array.
     private record Times(long[] stamps, Slots slots, int running) {}
@@ -192,18 +196,16 @@ public final class RowScanner implements TileScanner {
                     .add(patch);
             var _ = scheduleOf(patch, 0);
         }
-        Comparator<PatchFootprint> byCorner =
-                Comparator.comparingInt(PatchFootprint::firstRow).thenComparingInt(PatchFootprint::firstColumn);
         List<PatchFootprint> footprints =
-                stacks.keySet().stream().sorted(byCorner).toList();
+                stacks.keySet().stream().sorted(ROW_BY_ROW).toList();
         for (int i = 0; i < footprints.size(); i++) {
             PatchFootprint footprint = footprints.get(i);
-            List<GridPatch> stack = stacks.getOrDefault(footprint, List.of());
+            List<GridPatch> stack = requireNonNull(stacks.get(footprint));
             if (!tryToScan(footprint, stack)) {
                 declined.addAll(stack);
             }
             if (declined.isEmpty()
-                    && (i + 1 == footprints.size() || byCorner.compare(footprint, footprints.get(i + 1)) < 0)) {
+                    && (i + 1 == footprints.size() || ROW_BY_ROW.compare(footprint, footprints.get(i + 1)) < 0)) {
                 settler.ifPresent(each -> each.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
             }
         }

@@ -50,22 +50,25 @@ final class ValueCondition implements Condition {
 
     @Override
     public int[] passing() {
-        if (!(operand.get() instanceof StoredLayer stored)) {
+        if (!(operand.get() instanceof LayerCursor stored)) {
             return general.get().passing();
         }
-        int[] valid = stored.valid();
         if (stored.source().hasClasses()) {
-            stored.source().select(passingClasses, words);
+            stored.atLine().select(passingClasses, words);
         } else if (threshold != null && findRanges(stored.source().codings(), threshold)) {
             selectByCodes(stored.decode());
         } else {
             return general.get().passing();
         }
+        if (!stored.mayHaveMissing()) {
+            return words;
+        }
+        int[] valid = stored.valid();
         if (holdsForMissing) {
             for (int x = 0; x < COLUMNS; x++) {
                 words[x] |= ~valid[x];
             }
-        } else if (stored.source().mayHaveMissing()) {
+        } else {
             WordLoops.best().share(words, valid, words, 0);
         }
         return words;

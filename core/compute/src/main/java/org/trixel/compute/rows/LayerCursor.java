@@ -15,7 +15,7 @@ import org.trixel.piece.rows.RowSource;
  * Reads one layer of a patch in step with a {@link Line}. It does nothing until it is asked, so a layer that the filter
  * makes unnecessary is never read, and a line is decoded only at the slots that it still keeps by then.
  */
-final class StoredLayer implements Operand {
+final class LayerCursor implements Operand {
     private static final int[] NO_GAPS = new int[STRIPS];
 
     private final Line line;
@@ -28,9 +28,10 @@ final class StoredLayer implements Operand {
     private int steps;
     private boolean isStarted;
     private long movedStamp;
+    private long validStamp;
     private long decodedStamp;
 
-    StoredLayer(Line line) {
+    LayerCursor(Line line) {
         this.line = line;
     }
 
@@ -50,6 +51,10 @@ final class StoredLayer implements Operand {
         source = null;
     }
 
+    int bytesHeld() {
+        return buffer.bytesHeld();
+    }
+
     RowSource source() {
         if (source == null) {
             source = requireNonNull(patch)
@@ -66,15 +71,25 @@ final class StoredLayer implements Operand {
 
     @Override
     public int[] valid() {
-        if (movedStamp != line.stamp) {
-            if (!isStarted) {
-                source().start(decoded.sheet, 0);
-                isStarted = true;
-            }
-            source().moveTo(line.number, decoded.valid);
-            movedStamp = line.stamp;
+        if (validStamp != line.stamp) {
+            atLine().findValid(decoded.valid);
+            validStamp = line.stamp;
         }
         return decoded.valid;
+    }
+
+    /** The source, at the current line. */
+    RowSource atLine() {
+        RowSource rows = source();
+        if (movedStamp != line.stamp) {
+            if (!isStarted) {
+                rows.start(decoded.sheet, 0);
+                isStarted = true;
+            }
+            rows.moveTo(line.number);
+            movedStamp = line.stamp;
+        }
+        return rows;
     }
 
     /** Those of some of the patch's cells that have values: the very same words, or else these others. */
@@ -88,9 +103,8 @@ final class StoredLayer implements Operand {
 
     DecodedLine decode() {
         if (decodedStamp != line.stamp) {
-            var _ = valid();
             System.arraycopy(line.live, 0, decoded.live, 0, STRIPS);
-            source().decode(decoded.live);
+            atLine().decode(decoded.live);
             decodedStamp = line.stamp;
         }
         return decoded;
