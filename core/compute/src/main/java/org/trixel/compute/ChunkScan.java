@@ -14,6 +14,7 @@ import org.trixel.compute.point.PointScanner;
 import org.trixel.compute.rows.RowScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.series.SeriesScanner;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
@@ -31,7 +32,7 @@ import org.trixel.piece.GridPatch;
  * The map side of a job: scans tiles for one pass over one chunk of the result, and aggregates their cells into a
  * {@link Partial} for the {@link ChunkMerge}. A node's {@code ScanService} makes one for each lane of a scan request.
  *
- * <p>It picks the fastest scanner that supports the job: {@link RowScanner}, {@link GridScanner}, {@link PointScanner},
+ * <p>It picks the fastest scanner that supports the job: {@link SeriesScanner}, {@link GridScanner}, {@link PointScanner},
  * and then the general path. All give the same answer (see docs/compute.md). Its memory grows with the groups that it
  * has met, not with the chunk's size. Used by one thread at a time.
  */
@@ -65,8 +66,8 @@ public final class ChunkScan {
     }
 
     private static TileScanner fastestScanner(Job job, ScanState state) {
-        if (RowScanner.canScan(job) && !GridScanner.canScan(job)) {
-            return new RowScanner(job, state);
+        if (SeriesScanner.canScan(job)) {
+            return new SeriesScanner(job, state);
         }
         if (RowScanner.canScan(job)) {
             Supplier<TileScanner> ofStrips = Suppliers.memoize(() -> new RowScanner(job, state));

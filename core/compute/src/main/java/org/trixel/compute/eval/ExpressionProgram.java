@@ -60,11 +60,6 @@ public final class ExpressionProgram {
         });
     }
 
-    /** The largest parts that pass a test are inputs too. */
-    public static ExpressionProgram withInputs(List<Expression> expressions, Predicate<Expression> isInput) {
-        return new ExpressionProgram(expressions, isInput);
-    }
-
     private ExpressionProgram(List<Expression> expressions, Predicate<Expression> isInput) {
         MemoryAccount.current().add(MemoryUse.FORMULAS, OWNER_BYTES);
         this.isInput = isInput;

@@ -9,18 +9,9 @@ import org.trixel.piece.GridPatch;
 public final class BandGroups {
     private final GroupRuns[] runs;
     private final long[][] inChunk;
-    private final double[] factors;
-    private final double[][] weights;
 
     /** Neighbouring rows with the same runs must have the very same object. */
     BandGroups(GroupRuns[] runs, long[][] inChunk) {
-        this(runs, inChunk, new double[0], new double[0][]);
-    }
-
-    /** Under {@code regrid}, where a cell's weight is its row's factor times its own in that row's array. */
-    BandGroups(GroupRuns[] runs, long[][] inChunk, double[] factors, double[][] weights) {
-        this.factors = factors;
-        this.weights = weights;
         this.runs = runs;
         this.inChunk = inChunk;
     }
@@ -41,13 +32,6 @@ public final class BandGroups {
      */
     public long inChunk(int row, int patch) {
         return inChunk[row][patch];
-    }
-
-    /** Writes the weights of a row's cells. Only under {@code regrid}. */
-    public void weigh(int row, double[] out, int at) {
-        for (int column = 0; column < GridPatch.COLUMNS; column++) {
-            out[at + column] = factors[row] * weights[row][column];
-        }
     }
 
     long bytesHeld() {

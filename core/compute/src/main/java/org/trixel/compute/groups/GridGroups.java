@@ -1,9 +1,6 @@
 package org.trixel.compute.groups;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.job.Job;
@@ -29,27 +26,12 @@ public final class GridGroups {
     private final Box region;
     private final RecentValues<Band, BandGroups> bands = new RecentValues<>(BYTES_KEPT, (_, band) -> band.bytesHeld());
 
-    private final Optional<RegridLayers> regridded;
-
-    /** For a job that regrids, or whose groups {@link SpaceGroups#followFromCentres}. */
+    /** For a job whose groups {@link SpaceGroups#followFromCentres}. */
     public GridGroups(Job job, ScanState state) {
         this.state = state;
         grid = (RectilinearGrid) job.driver().schema().geometry();
         space = state.chunk().grouping().space();
         region = state.chunk().grouping().region();
-        regridded = space instanceof Regridding regridding
-                ? Optional.of(new RegridLayers(state.chunk(), grid, regridding))
-                : Optional.empty();
-    }
-
-    public PatchGroups of(PatchFootprint patch) {
-        if (regridded.isPresent()) {
-            return regridded.get().of(patch);
-        }
-        BandGroups band = of(patch.firstRow(), patch.firstColumn(), 1);
-        long[] cells = new long[GridPatch.ROWS];
-        Arrays.setAll(cells, row -> patch.rows()[row] & band.inChunk(row, 0));
-        return new PatchGroups(List.of(band), cells, cells, 0);
     }
 
     /** The band of so many patches side by side. Cells beyond the grid's edge lie in no chunk. */
@@ -110,8 +92,8 @@ public final class GridGroups {
             } else if (groupRows[row] >= 0) {
                 GroupRuns.Builder ofRow = new GroupRuns.Builder();
                 for (int run = 0; run < columns.count(); run++) {
-                    long group = (long) groupRows[row] * groupsInARow + columns.group(run);
-                    if (columns.group(run) >= 0 && state.needsSpace(group)) {
+                    long group = (long) groupRows[row] * groupsInARow + columns.groups[run];
+                    if (columns.groups[run] >= 0 && state.needsSpace(group)) {
                         ofRow.add(columns.starts[run], columns.ends[run], group);
                         setBits(inChunk[row], columns.starts[run], columns.ends[run]);
                     }

@@ -10,11 +10,9 @@ import java.util.Arrays;
 public final class GroupRuns {
     final int[] starts;
     final int[] ends;
-    private final long[] groups;
-    private final long offset;
+    final long[] groups;
 
-    private GroupRuns(int[] starts, int[] ends, long[] groups, long offset) {
-        this.offset = offset;
+    GroupRuns(int[] starts, int[] ends, long[] groups) {
         this.starts = starts;
         this.ends = ends;
         this.groups = groups;
@@ -33,12 +31,7 @@ public final class GroupRuns {
     }
 
     public long group(int run) {
-        return offset + groups[run];
-    }
-
-    /** The same runs, in groups whose numbers are so much greater. */
-    GroupRuns plus(long distance) {
-        return new GroupRuns(starts, ends, groups, offset + distance);
+        return groups[run];
     }
 
     /** Takes runs one at a time, and joins one to the last if it carries that on. */
@@ -64,15 +57,14 @@ public final class GroupRuns {
         }
 
         boolean isSameAs(GroupRuns runs) {
-            return runs.offset == 0
-                    && Arrays.equals(groups, 0, count, runs.groups, 0, runs.count())
+            return Arrays.equals(groups, 0, count, runs.groups, 0, runs.count())
                     && Arrays.equals(starts, 0, count, runs.starts, 0, count)
                     && Arrays.equals(ends, 0, count, runs.ends, 0, count);
         }
 
         GroupRuns build() {
             return new GroupRuns(
-                    Arrays.copyOf(starts, count), Arrays.copyOf(ends, count), Arrays.copyOf(groups, count), 0);
+                    Arrays.copyOf(starts, count), Arrays.copyOf(ends, count), Arrays.copyOf(groups, count));
         }
     }
 }

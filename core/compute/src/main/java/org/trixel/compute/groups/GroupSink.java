@@ -66,7 +66,7 @@ public final class GroupSink {
             starts[found] = start;
             ends[found] = end;
             runCounts[found] = count;
-            runTotals[found] = runs.group(run);
+            runTotals[found] = runs.groups[run];
             found += (int) (-count >>> 63);
         }
         findGroupIndexes(found, state.chunk().keyOf(period, category, 0));
@@ -182,7 +182,7 @@ public final class GroupSink {
         for (int run = 0; run < runs.count(); run++) {
             for (int x = runs.starts[run]; x < runs.ends[run]; x++) {
                 if ((cells[x / Long.SIZE] >>> x & 1) != 0) {
-                    state.cellCounts().addOccupied(new long[] {runs.group(run)});
+                    state.cellCounts().addOccupied(new long[] {runs.groups[run]});
                     break;
                 }
             }

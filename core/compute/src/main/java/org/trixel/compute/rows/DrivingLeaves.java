@@ -7,14 +7,11 @@ import static org.trixel.piece.GridPatch.ROWS;
 import static org.trixel.piece.rows.Sheet.LANES;
 
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.trixel.compute.rows.loops.RegisterLoops;
 import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.job.expression.Expression;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.rows.Slots;
 
 /** The leaves of formulas over the cells of a {@link Walk}. */
@@ -22,13 +19,11 @@ final class DrivingLeaves implements Formula.Leaves {
     private final Walk walk;
     private final Operands operands;
     private final Uniforms uniforms;
-    private final Optional<RunningLines> running;
     private final PositionalValues.Programs programs = new PositionalValues.Programs();
     private final int[] offsets = new int[Slots.MAX];
     private final double[] spread = new double[Slots.MAX * LANES];
 
-    DrivingLeaves(Walk walk, Operands operands, Uniforms uniforms, Optional<RunningLines> running) {
-        this.running = running;
+    DrivingLeaves(Walk walk, Operands operands, Uniforms uniforms) {
         this.walk = walk;
         this.operands = operands;
         this.uniforms = uniforms;
@@ -46,14 +41,6 @@ final class DrivingLeaves implements Formula.Leaves {
 
     @Override
     public Formula.Loader loaderOf(Expression input) {
-        if (input instanceof Expression.Running(int value)) {
-            return (entries, register) -> running.orElseThrow().load(value, entries, register);
-        }
-        if (input instanceof Expression.Weight) {
-            MemoryAccount.current().add(MemoryUse.FORMULAS, Double.BYTES * ROWS * COLUMNS);
-            double[] weights = new double[ROWS * COLUMNS];
-            return (entries, register) -> loadWeights(weights, entries, register);
-        }
         if (input.isUniform()) {
             uniforms.addInput(input);
             return (entries, register) -> loadUniform(requireNonNull(walk.pass.uniforms.get(input)), entries, register);
@@ -61,15 +48,6 @@ final class DrivingLeaves implements Formula.Leaves {
         boolean readsLongitude = input.contains(Expression.Longitude.class::isInstance);
         Placed placed = new Placed(input, readsLongitude ? COLUMNS : LANES);
         return placed::load;
-    }
-
-    private void loadWeights(double[] weights, int[] entries, double[] register) {
-        Line line = walk.line;
-        for (int row = 0, steps = line.slots.steps(); row < line.fold; row++) {
-            walk.groups.weigh(line.firstRow() + row, weights, row * COLUMNS);
-            Arrays.fill(offsets, row * steps, (row + 1) * steps, row * COLUMNS);
-        }
-        load(weights, 0, LANES, entries, register);
     }
 
     private void loadUniform(double[] bySteps, int[] entries, double[] register) {

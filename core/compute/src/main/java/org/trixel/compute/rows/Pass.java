@@ -51,11 +51,6 @@ final class Pass {
         periods[number] = period;
         categories[number] = category;
         slotsOfClass[number] |= slots.ofSteps(1 << step);
-        visit(step);
-    }
-
-    /** For a step that may be in no class, if running values pass through it. */
-    void visit(int step) {
         steps |= 1 << step;
         wanted = slots.ofSteps(steps);
     }

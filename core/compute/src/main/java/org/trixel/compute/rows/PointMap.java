@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
-import org.trixel.compute.stencil.StencilLine;
+import org.trixel.compute.sweep.StencilLine;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 

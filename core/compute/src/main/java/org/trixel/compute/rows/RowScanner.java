@@ -1,6 +1,5 @@
 package org.trixel.compute.rows;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.trixel.piece.GridPatch.ROWS;
 
@@ -16,24 +15,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.BoundsFilter;
-import org.trixel.compute.groups.BandGroups;
 import org.trixel.compute.groups.GridGroups;
 import org.trixel.compute.groups.GroupSink;
 import org.trixel.compute.groups.QuantileSettler;
 import org.trixel.compute.plain.PlainScanner;
-import org.trixel.compute.plain.RegridScanner;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
-import org.trixel.compute.scan.RunningSteps;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.scan.VisitCursor;
-import org.trixel.compute.stencil.StencilFinder;
+import org.trixel.compute.sweep.StencilFinder;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
-import org.trixel.job.group.Regridding;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
@@ -56,7 +51,7 @@ public final class RowScanner implements TileScanner {
             Comparator.comparingInt(PatchFootprint::firstRow).thenComparingInt(PatchFootprint::firstColumn);
 
     @SuppressWarnings("ArrayRecordComponent") // Patches of one piece share the very same array.
-    private record Times(long[] stamps, Slots slots, int running) {}
+    private record Times(long[] stamps, Slots slots) {}
 
     private final Job job;
     private final ScanState state;
@@ -66,9 +61,8 @@ public final class RowScanner implements TileScanner {
     private final VisitCursor visit;
     private final GridGroups groups;
     private final GroupSink sink;
-    private final Supplier<TileScanner> plain;
-    private final Optional<RunningLines> running;
     private final Optional<QuantileSettler> settler;
+    private final Supplier<PlainScanner> plain;
     private final List<Partner> partners;
     private final List<Optional<StencilFinder>> finders;
     private final Walk walk = new Walk();
@@ -87,9 +81,9 @@ public final class RowScanner implements TileScanner {
     public static boolean canScan(Job job) {
         return job.driver().schema().geometry() instanceof RectilinearGrid
                 && job.joins().stream().allMatch(RowScanner::supports)
-                && (!job.hasRunningValues() || RunningLines.canAdvance(job))
+                && !job.hasRunningValues()
                 && !job.formulas().readsCellCoordinates()
-                && (job.spaceGroups().followFromCentres() || job.spaceGroups() instanceof Regridding)
+                && job.spaceGroups().followFromCentres()
                 && VisitCursor.decidesLayersAndCategories(job);
     }
 
@@ -109,18 +103,14 @@ public final class RowScanner implements TileScanner {
         periods = new PeriodFinder(state.chunk());
         visit = new VisitCursor(job, state.chunk());
         groups = new GridGroups(job, state);
-        sink = new GroupSink(state);
-        plain = Suppliers.memoize(() -> job.spaceGroups() instanceof Regridding regridding
-                ? new RegridScanner(job, state, regridding)
-                : new PlainScanner(job, state));
-        running = job.hasRunningValues() ? Optional.of(new RunningLines(job, state, walk)) : Optional.empty();
         settler = QuantileSettler.of(state);
+        sink = new GroupSink(state);
+        plain = Suppliers.memoize(() -> new PlainScanner(job, state));
         partners = job.joins().stream().map(Partner::new).toList();
         RectilinearGrid grid = (RectilinearGrid) job.driver().schema().geometry();
         finders = job.joins().stream().map(join -> StencilFinder.of(grid, join)).toList();
         operands = new Operands(walk, partners);
-        Formula.Leaves leaves = new DrivingLeaves(walk, operands, uniforms, running);
-        running.ifPresent(values -> values.readFrom(leaves));
+        Formula.Leaves leaves = new DrivingLeaves(walk, operands, uniforms);
         List<Expression> parts = job.where().map(Expression::conjuncts).orElse(List.of());
         parts.stream().filter(Expression::isUniform).forEach(uniforms::addCondition);
         // The driver is then decoded at fewer slots.
@@ -149,12 +139,27 @@ public final class RowScanner implements TileScanner {
             return;
         }
         partners.forEach(partner -> partner.enter(tile));
-        settler.ifPresent(QuantileSettler::enterTile);
+        Map<PatchFootprint, List<GridPatch>> stacks = new LinkedHashMap<>();
+        for (Patch each : patches) {
+            GridPatch patch = (GridPatch) each;
+            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>())
+                    .add(patch);
+            var _ = scheduleOf(patch);
+        }
         List<Patch> declined = new ArrayList<>();
-        if (running.isPresent()) {
-            scanInOrder(running.get(), tile.tile().trixel(), new RunningSteps(patches, periods));
-        } else {
-            scanByFootprint(patches, declined);
+        settler.ifPresent(QuantileSettler::enterTile);
+        List<PatchFootprint> footprints =
+                stacks.keySet().stream().sorted(ROW_BY_ROW).toList();
+        for (int i = 0; i < footprints.size(); i++) {
+            PatchFootprint footprint = footprints.get(i);
+            List<GridPatch> stack = requireNonNull(stacks.get(footprint));
+            if (!tryToScan(footprint, stack)) {
+                declined.addAll(stack);
+            }
+            boolean isLast = i + 1 == footprints.size() || ROW_BY_ROW.compare(footprint, footprints.get(i + 1)) != 0;
+            if (isLast && declined.isEmpty() && settler.isPresent()) {
+                settler.get().leaveRectangle(footprint.firstRow(), footprint.firstColumn());
+            }
         }
         schedules.clear();
         operands.leaveTile();
@@ -166,118 +171,50 @@ public final class RowScanner implements TileScanner {
         settler.ifPresent(QuantileSettler::leaveTile);
     }
 
-    private void scanInOrder(RunningLines values, Trixel place, RunningSteps order) {
-        if (order.isEmpty()) {
-            return;
-        }
-        values.enterTile(place);
-        List<RunningSteps.Run> runs = order.runs();
-        // Partners must know all their steps before any is read.
-        List<Schedule> ofRuns = runs.stream().map(this::scheduleOf).toList();
-        for (int i = 0; i < runs.size(); i++) {
-            RunningSteps.Run run = runs.get(i);
-            GridPatch patch = (GridPatch) run.patch();
-            Layout layout = layoutOf(new PatchFootprint(patch));
-            if (layout.cellCount > 0) {
-                checkState(layout.reaches.size() == partners.size(), "A join by cell was declined");
-                values.enter(order, run, layout.cells);
-                scan(patch, layout, ofRuns.get(i));
-            }
-        }
-        values.leaveTile(place, order);
-    }
-
-    /** Takes the rectangles row by row. */
-    private void scanByFootprint(List<Patch> patches, List<Patch> declined) {
-        Map<PatchFootprint, List<GridPatch>> stacks = new LinkedHashMap<>();
-        for (Patch each : patches) {
-            GridPatch patch = (GridPatch) each;
-            stacks.computeIfAbsent(new PatchFootprint(patch), _ -> new ArrayList<>())
-                    .add(patch);
-            var _ = scheduleOf(patch, 0);
-        }
-        List<PatchFootprint> footprints =
-                stacks.keySet().stream().sorted(ROW_BY_ROW).toList();
-        for (int i = 0; i < footprints.size(); i++) {
-            PatchFootprint footprint = footprints.get(i);
-            List<GridPatch> stack = requireNonNull(stacks.get(footprint));
-            if (!tryToScan(footprint, stack)) {
-                declined.addAll(stack);
-            }
-            if (declined.isEmpty()
-                    && (i + 1 == footprints.size() || ROW_BY_ROW.compare(footprint, footprints.get(i + 1)) < 0)) {
-                settler.ifPresent(each -> each.leaveRectangle(footprint.firstRow(), footprint.firstColumn()));
-            }
-        }
-    }
-
-    private Schedule scheduleOf(RunningSteps.Run run) {
-        GridPatch patch = (GridPatch) run.patch();
-        return scheduleOf(
-                patch,
-                Integer.expand(
-                        (int) ((1L << run.end()) - (1L << run.first())),
-                        patch.slots().visible()));
-    }
-
-    private Schedule scheduleOf(GridPatch patch, int runningSteps) {
+    private Schedule scheduleOf(GridPatch patch) {
         return schedules.computeIfAbsent(
-                new Times(patch.stepTimes(), patch.slots(), runningSteps),
-                _ -> new Schedule(patch, runningSteps, periods, partners));
-    }
-
-    private Layout layoutOf(PatchFootprint footprint) {
-        YieldPoint.offer();
-        return layouts.get(footprint, _ -> new Layout(job, footprint, groups.of(footprint), finders));
+                new Times(patch.stepTimes(), patch.slots()), _ -> new Schedule(patch, periods, partners));
     }
 
     /** Declines patches whose cells have too many partners, in space or in time. */
     private boolean tryToScan(PatchFootprint footprint, List<GridPatch> stack) {
         for (GridPatch patch : stack) {
-            if (scheduleOf(patch, 0).reducesTooMany()) {
+            if (scheduleOf(patch).reducesTooMany()) {
                 return false;
             }
         }
-        Layout layout = layoutOf(footprint);
+        YieldPoint.offer();
+        Layout layout = layouts.get(
+                footprint,
+                _ -> new Layout(job, footprint, groups.of(footprint.firstRow(), footprint.firstColumn(), 1), finders));
         if (layout.cellCount == 0 || layout.reaches.size() < partners.size()) {
             return layout.cellCount == 0;
         }
         for (int row = 0; job.notesOccupiedRegions() && row < ROWS; row++) {
-            sink.noteOccupied(layout.groups.layers().getFirst().runsOf(row), new long[] {layout.cells[row]});
+            sink.noteOccupied(layout.groups.runsOf(row), new long[] {layout.cells[row]});
         }
         for (GridPatch patch : stack) {
-            scan(patch, layout, scheduleOf(patch, 0));
+            Schedule schedule = scheduleOf(patch);
+            schedule.count(layout, state.cellCounts());
+            for (int number = bounds.rulesOut(patch) ? visit.visits() : 0; number < visit.visits(); number++) {
+                for (Pass pass : visit.moveToVisit(number) ? schedule.passes(visit, uniforms) : List.<Pass>of()) {
+                    YieldPoint.offer();
+                    walk.enter(patch, layout, pass);
+                    walkDown(layout, pass);
+                }
+            }
         }
         return true;
     }
 
-    private void scan(GridPatch patch, Layout layout, Schedule schedule) {
-        schedule.count(layout, state.cellCounts());
-        List<BandGroups> layers = layout.groups.layers();
-        for (int number = running.isEmpty() && bounds.rulesOut(patch) ? visit.visits() : 0;
-                number < visit.visits();
-                number++) {
-            for (Pass pass : visit.moveToVisit(number) ? schedule.passes(visit, uniforms) : List.<Pass>of()) {
-                if (running.isPresent()) {
-                    running.get().enterPass(number, layers.size());
-                }
-                for (int layer = 0; layer < layers.size(); layer++) {
-                    YieldPoint.offer();
-                    walk.enter(patch, layout, layers.get(layer), pass);
-                    walkDown(pass);
-                }
-            }
-        }
-    }
-
-    private void walkDown(Pass pass) {
+    private void walkDown(Layout layout, Pass pass) {
         Line line = walk.line;
         boolean isPending = false;
         for (int number = 0, row = 0; row < ROWS; number++) {
-            boolean keeps = line.moveTo(number, walk.cells, pass.wanted) && select(line);
+            boolean keeps = line.moveTo(number, layout.cells, pass.wanted) && select(line);
             int live = keeps ? line.live[0] | line.live[1] | line.live[2] | line.live[3] : 0;
             for (int first = row, end = row + line.fold; row < end; row++) {
-                boolean endsBand = walk.groups.endsAt(row);
+                boolean endsBand = layout.groups.endsAt(row);
                 if (endsBand || row == end - 1) {
                     if ((live & line.slotsOf(first, row + 1)) != 0) {
                         add(first, row + 1);
@@ -294,12 +231,6 @@ public final class RowScanner implements TileScanner {
     }
 
     private boolean select(Line line) {
-        if (running.isPresent()) {
-            running.get().advance(walk.cells);
-            if (walk.pass.classes == 0) {
-                return false;
-            }
-        }
         for (Condition condition : conditions) {
             if (!line.narrow(condition.passing())) {
                 return false;

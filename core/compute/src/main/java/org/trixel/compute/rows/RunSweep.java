@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.rows.loops.Fold;
 import org.trixel.compute.rows.loops.LimbLoops;
 import org.trixel.compute.rows.loops.SweepLoops;
-import org.trixel.compute.stencil.StencilLine;
+import org.trixel.compute.sweep.StencilLine;
 import org.trixel.model.dataset.RectilinearGrid;
 
 /**

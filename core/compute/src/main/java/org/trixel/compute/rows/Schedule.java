@@ -25,7 +25,6 @@ final class Schedule {
 
     private final GridPatch patch;
     private final Slots slots;
-    private final int running;
 
     /** By stored step, as are the rest. */
     private final int[] periods = new int[Slots.MAX];
@@ -39,17 +38,15 @@ final class Schedule {
 
     private boolean reducesTooMany;
 
-    /** @param running a bit for each stored step that running values now pass through, and then no other is scanned; or 0 */
-    Schedule(GridPatch patch, int running, PeriodFinder finder, List<Partner> partners) {
-        this.running = running;
+    Schedule(GridPatch patch, PeriodFinder finder, List<Partner> partners) {
         this.patch = patch;
         slots = patch.slots();
         partnerSteps = new int[partners.size()][Slots.MAX][];
         for (int step = 0; step < patch.stepCount(); step++) {
             int stored = slots.storedStep(step);
             periods[stored] = finder.periodOf(patch, step);
-            if (running == 0 ? periods[stored] != PeriodFinder.OUTSIDE : (running >>> stored & 1) != 0) {
-                inChunk |= periods[stored] == PeriodFinder.OUTSIDE ? 0 : 1 << stored;
+            if (periods[stored] != PeriodFinder.OUTSIDE) {
+                inChunk |= 1 << stored;
                 for (int join = 0; join < partners.size(); join++) {
                     partnerSteps[join][stored] = partners.get(join).match(patch, step, MAX_REDUCED_STEPS + 1);
                     reducesTooMany |= partnerSteps[join][stored].length > MAX_REDUCED_STEPS;
@@ -64,13 +61,12 @@ final class Schedule {
 
     /** Counts a patch's cells in the chunk, and those of them that have no partner. */
     void count(Layout layout, CellCounts counts) {
-        counts.addScanned((long) layout.counted * Integer.bitCount(inChunk));
+        counts.addScanned((long) layout.cellCount * Integer.bitCount(inChunk));
         for (int join = 0; join < partnerSteps.length; join++) {
-            int inSpace = layout.unmatched(join);
             long unmatched = 0;
             for (int left = inChunk; left != 0; left &= left - 1) {
                 boolean hasStep = partnerSteps[join][Integer.numberOfTrailingZeros(left)].length > 0;
-                unmatched += hasStep ? inSpace : layout.counted;
+                unmatched += hasStep ? layout.reaches.get(join).unmatched : layout.cellCount;
             }
             counts.addUnmatched(join, unmatched);
         }
@@ -89,13 +85,9 @@ final class Schedule {
             int stored = slots.storedStep(step);
             visit.moveToTimeOf(patch, step, 0);
             int category = (inChunk >>> stored & 1) == 0 ? ValueAxis.NONE : visit.category();
-            boolean isAdded = category != ValueAxis.NONE && uniforms.pass(visit);
-            if (isAdded || (running >>> stored & 1) != 0) {
+            if (category != ValueAxis.NONE && uniforms.pass(visit)) {
                 Pass pass = passFor(found, visit.selectedLayers(), stored);
-                pass.visit(stored);
-                if (isAdded) {
-                    pass.add(stored, periods[stored], category);
-                }
+                pass.add(stored, periods[stored], category);
                 uniforms.evaluate(visit, pass, stored);
             }
         }
@@ -110,8 +102,7 @@ final class Schedule {
     }
 
     private Pass passFor(List<Pass> found, int[] layers, int step) {
-        // Running values need their steps in order.
-        for (Pass pass : found.reversed().subList(0, Math.min(found.size(), running == 0 ? Slots.MAX : 1))) {
+        for (Pass pass : found.reversed()) {
             if (Arrays.equals(pass.layers, layers) && fitLevels(pass.steps | 1 << step)) {
                 return pass;
             }

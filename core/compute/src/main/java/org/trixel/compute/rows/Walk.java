@@ -2,7 +2,6 @@ package org.trixel.compute.rows;
 
 import static org.trixel.piece.GridPatch.COLUMNS;
 
-import org.trixel.compute.groups.BandGroups;
 import org.trixel.compute.groups.GroupRuns;
 import org.trixel.compute.groups.GroupSink;
 import org.trixel.piece.GridPatch;
@@ -16,11 +15,6 @@ final class Walk {
     Layout layout;
     Pass pass;
 
-    /** One of the layout's layers, and the row bitmap of its cells there. */
-    BandGroups groups;
-
-    final long[] cells = new long[GridPatch.ROWS];
-
     /** Differs from walk to walk. */
     long stamp;
 
@@ -32,11 +26,7 @@ final class Walk {
     /** By class of the pass: its slots in those rows. */
     final int[] sets = new int[Slots.MAX];
 
-    void enter(GridPatch nextPatch, Layout nextLayout, BandGroups layer, Pass nextPass) {
-        groups = layer;
-        for (int row = 0; row < GridPatch.ROWS; row++) {
-            cells[row] = nextLayout.cells[row] & layer.inChunk(row, 0);
-        }
+    void enter(GridPatch nextPatch, Layout nextLayout, Pass nextPass) {
         patch = nextPatch;
         layout = nextLayout;
         pass = nextPass;
@@ -65,6 +55,6 @@ final class Walk {
     }
 
     GroupRuns runs() {
-        return groups.runsOf(firstRow);
+        return layout.groups.runsOf(firstRow);
     }
 }

@@ -63,10 +63,6 @@ final class LineShares {
         return Arrays.copyOfRange(targets, starts[line], starts[line + 1]);
     }
 
-    double[] sharesOf(int line) {
-        return Arrays.copyOfRange(shares, starts[line], starts[line + 1]);
-    }
-
     double share(int entry) {
         return shares[entry];
     }

@@ -56,16 +56,6 @@ public final class RegriddedCells implements RowsAndColumns, Regridding {
         return columnShares.targetsOf(column);
     }
 
-    /** Its share in each of {@link #targetRowsOf}. A cell's weight is the product of its row's share and its column's. */
-    public double[] rowSharesOf(int row) {
-        return rowShares.sharesOf(row);
-    }
-
-    /** Likewise. */
-    public double[] columnSharesOf(int column) {
-        return columnShares.sharesOf(column);
-    }
-
     public GridCells target() {
         return target;
     }

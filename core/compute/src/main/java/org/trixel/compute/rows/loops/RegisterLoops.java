@@ -87,7 +87,7 @@ public class RegisterLoops {
     }
 
     /** Where a column's first value is in a register. */
-    public static int startOf(int[] entries, int x) {
+    static int startOf(int[] entries, int x) {
         return x % LANES
                 + LANES
                         * ((x >= LANES ? Integer.bitCount(entries[0]) : 0)

@@ -1,4 +1,4 @@
-package org.trixel.compute.rows;
+package org.trixel.compute.series;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -18,7 +18,7 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 
 /**
- * The running values of the tile that a {@link RowScanner} has in hand. They are kept and carried by footprint, so no
+ * The running values of the tile that a {@link SeriesScanner} has in hand. They are kept and carried by footprint, so no
  * cell is looked up on its own. Not thread-safe.
  */
 final class RunningPatches {

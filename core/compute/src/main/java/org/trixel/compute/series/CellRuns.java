@@ -1,4 +1,4 @@
-package org.trixel.compute.rows;
+package org.trixel.compute.series;
 
 import java.util.Arrays;
 import org.trixel.compute.eval.RowBitmaps;

@@ -8,15 +8,15 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.trixel.compute.rows.RowScanner;
 import org.trixel.compute.scan.ScanState;
+import org.trixel.compute.series.SeriesScanner;
 import org.trixel.job.Job;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.testing.RandomSearch;
 
-class RunningAndRegriddingTest {
+class SeriesScannerTest {
     private static final int JOBS_PER_SEED = 4;
 
     private static final ShuffledRun.Scans GENERAL = (job, chunk, query, mayShare) ->
@@ -44,7 +44,7 @@ class RunningAndRegriddingTest {
         for (int left = JOBS_PER_SEED; left > 0; ) {
             String text = jobs.nextSeries();
             Job job = RandomJobs.bind(text, archives);
-            if (RowScanner.canScan(job)) {
+            if (SeriesScanner.canScan(job)) {
                 left--;
                 assertThat(ShuffledRun.run(job, store, random, ChunkScan::new)
                                 .firstDifferenceFrom(ShuffledRun.run(job, store, random, GENERAL)))

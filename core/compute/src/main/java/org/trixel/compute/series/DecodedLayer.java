@@ -1,0 +1,69 @@
+package org.trixel.compute.series;
+
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.GridPatch;
+import org.trixel.piece.Layer;
+import org.trixel.piece.codec.BlockBuffer;
+
+/** A cursor on one of the driver's values, which decodes a step at a time. */
+final class DecodedLayer {
+    /** Vector loops read and write past the last cell. */
+    static final int LENGTH = GridPatch.MAX_CELLS + 2 * Slices.WIDTH;
+
+    private final BlockBuffer buffer = new BlockBuffer();
+    private final double[] values;
+    private @Nullable GridPatch patch;
+
+    @SuppressWarnings("NullAway.Init") // Set with the patch.
+    private Layer layer;
+
+    private int number;
+    private int step;
+
+    DecodedLayer() {
+        MemoryAccount.current().add(MemoryUse.FORMULAS, Double.BYTES * LENGTH);
+        values = new double[LENGTH];
+    }
+
+    /**
+     * By cell, and valid until the next call.
+     *
+     * @param numbers scratch space
+     */
+    @SuppressWarnings("ReferenceEquality") // The layer belongs to this very patch.
+    double[] valuesAt(GridPatch patch, int number, int step, float[] numbers) {
+        boolean isOpen = patch == this.patch && number == this.number;
+        if (!isOpen) {
+            layer = patch.layer(number, buffer);
+            this.patch = patch;
+            this.number = number;
+        }
+        if (!isOpen || step != this.step) {
+            this.step = step;
+            decode(patch.rowMasks(), numbers);
+        }
+        return values;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A packing that equals none still turns minus zero into zero.
+    private void decode(long[] cells, float[] numbers) {
+        if (!layer.givesFloats(step)) {
+            layer.decode(step, values);
+            return;
+        }
+        Packing packing = layer.packing(step);
+        if (layer.hasNonZeros(step)) {
+            layer.floats(step, numbers, 0);
+        }
+        // Minus zero is the number whose addition changes nothing.
+        double offset = packing == Packing.NONE ? -0.0 : packing.offset();
+        SliceLoops.best()
+                .spread(
+                        numbers,
+                        new SliceLoops.Frame(cells, layer.nonZero(step), layer.missing(step), packing.scale(), offset),
+                        values);
+    }
+}
