@@ -1,69 +1,48 @@
 package org.trixel.compute.series;
 
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.cells.Packing;
+import org.trixel.compute.rows.PatchValues;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
-import org.trixel.piece.Layer;
-import org.trixel.piece.codec.BlockBuffer;
 
-/** A cursor on one of the driver's values, which decodes a step at a time. */
+/** A cursor on one of the driver's values. It decodes many steps at once, since a patch is stored by row. */
 final class DecodedLayer {
-    /** Vector loops read and write past the last cell. */
-    static final int LENGTH = GridPatch.MAX_CELLS + 2 * Slices.WIDTH;
-
-    private final BlockBuffer buffer = new BlockBuffer();
-    private final double[] values;
+    private final PatchValues decoder;
+    private final int maxValues;
+    private double[] values = {};
     private @Nullable GridPatch patch;
+    private int layer;
+    private int first;
+    private int end;
 
-    @SuppressWarnings("NullAway.Init") // Set with the patch.
-    private Layer layer;
-
-    private int number;
-    private int step;
-
-    DecodedLayer() {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, Double.BYTES * LENGTH);
-        values = new double[LENGTH];
+    /** @param maxValues how many it may hold, unless one step has more */
+    DecodedLayer(PatchValues decoder, int maxValues) {
+        this.decoder = decoder;
+        this.maxValues = maxValues;
     }
 
-    /**
-     * By cell, and valid until the next call.
-     *
-     * @param numbers scratch space
-     */
-    @SuppressWarnings("ReferenceEquality") // The layer belongs to this very patch.
-    double[] valuesAt(GridPatch patch, int number, int step, float[] numbers) {
-        boolean isOpen = patch == this.patch && number == this.number;
-        if (!isOpen) {
-            layer = patch.layer(number, buffer);
-            this.patch = patch;
-            this.number = number;
+    /** Returns where a step's cells begin in {@link #values}. The steps after it are likely to follow, up to an end. */
+    @SuppressWarnings("ReferenceEquality") // The values belong to this very patch.
+    int moveTo(GridPatch nextPatch, long[] wanted, int nextLayer, int step, int likelyEnd) {
+        int cells = nextPatch.cellCount();
+        if (nextPatch != patch || nextLayer != layer || step < first || step >= end) {
+            // A layer that is selected by the time may change again at the next step.
+            int steps = nextPatch == patch && nextLayer != layer && step > first ? 1 : Math.max(1, maxValues / cells);
+            patch = nextPatch;
+            layer = nextLayer;
+            first = step;
+            end = Math.min(likelyEnd, step + steps);
+            if (values.length < cells * (end - first)) {
+                MemoryAccount.current().add(MemoryUse.FORMULAS, (long) Double.BYTES * (cells * (end - first) - values.length));
+                values = new double[cells * (end - first)];
+            }
+            decoder.decode(nextPatch, wanted, layer, first, end, values);
         }
-        if (!isOpen || step != this.step) {
-            this.step = step;
-            decode(patch.rowMasks(), numbers);
-        }
+        return cells * (step - first);
+    }
+
+    double[] values() {
         return values;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // A packing that equals none still turns minus zero into zero.
-    private void decode(long[] cells, float[] numbers) {
-        if (!layer.givesFloats(step)) {
-            layer.decode(step, values);
-            return;
-        }
-        Packing packing = layer.packing(step);
-        if (layer.hasNonZeros(step)) {
-            layer.floats(step, numbers, 0);
-        }
-        // Minus zero is the number whose addition changes nothing.
-        double offset = packing == Packing.NONE ? -0.0 : packing.offset();
-        SliceLoops.best()
-                .spread(
-                        numbers,
-                        new SliceLoops.Frame(cells, layer.nonZero(step), layer.missing(step), packing.scale(), offset),
-                        values);
     }
 }

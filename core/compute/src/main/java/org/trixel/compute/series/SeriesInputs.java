@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.match.search.QueryPoints;
-import org.trixel.compute.scan.DriverLayers;
+import org.trixel.compute.rows.PatchValues;
 import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.task.TileInput;
@@ -19,10 +19,14 @@ import org.trixel.piece.GridPatch;
 
 /** The cursor of a {@link SeriesScanner}: the current patch, step and visit. It fills the inputs of programs. */
 final class SeriesInputs {
+    /** For the decoded steps of all the driver's values. */
+    private static final int DECODED_BYTES = 2 << 20;
+
     private final Job job;
     private final VisitCursor visit;
     private final Map<Expression.Value, DecodedLayer> layers = new HashMap<>();
-    private final float[] numbers = new float[DecodedLayer.LENGTH];
+    private final PatchValues decoder = new PatchValues();
+    private final int valuesALayer;
     private final int[] partnerSteps;
     private List<PartnerGrid> partners = List.of();
     private double[][] running = {};
@@ -34,8 +38,10 @@ final class SeriesInputs {
     private GridPatch patch;
 
     private int step;
+    private int endStep;
 
-    SeriesInputs(Job job, VisitCursor visit) {
+    SeriesInputs(Job job, VisitCursor visit, int valueCount) {
+        valuesALayer = DECODED_BYTES / Double.BYTES / Math.max(1, valueCount);
         this.job = job;
         this.visit = visit;
         partnerSteps = new int[job.joins().size()];
@@ -50,6 +56,11 @@ final class SeriesInputs {
     /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
     void leaveTile() {
         partners = List.of();
+    }
+
+    /** Says that no later step of the next patch will be read. */
+    void stopBefore(int end) {
+        endStep = end;
     }
 
     void moveTo(PatchSeries series, GridPatch patch, int step) {
@@ -102,31 +113,40 @@ final class SeriesInputs {
             Arrays.fill(input.values(), 0, count, visit.valueOf(input.expression()));
             return;
         }
-        double[] byCell = switch (input.expression()) {
-            case Expression.Value value -> stored(value);
-            case Expression.Running(int index) -> running[index];
-            default -> series.positional.of(input.expression());
-        };
+        int from = 0;
+        double[] byCell;
+        if (input.expression() instanceof Expression.Value value && value.join() == Expression.Value.DRIVER) {
+            int layer = visit.layerOf(value);
+            DecodedLayer decoded = layers.computeIfAbsent(value, _ -> new DecodedLayer(decoder, valuesALayer));
+            from = layer == LayerSelection.NO_LAYER ? 0 : decoded.moveTo(patch, series.matrix.inChunk(), layer, step, endStep);
+            byCell = layer == LayerSelection.NO_LAYER ? null : decoded.values();
+        } else {
+            byCell = switch (input.expression()) {
+                case Expression.Value value -> joined(value);
+                case Expression.Running(int index) -> running[index];
+                default -> series.positional.of(input.expression());
+            };
+        }
         if (byCell == null) {
             Arrays.fill(input.values(), 0, count, Double.NaN);
         } else if (cells == null) {
-            System.arraycopy(byCell, 0, input.values(), 0, patch.cellCount());
+            System.arraycopy(byCell, from, input.values(), 0, patch.cellCount());
         } else {
-            DriverLayers.pick(byCell, cells, count, input.values());
+            pick(byCell, from, cells, count, input.values());
+        }
+    }
+
+    private static void pick(double[] byCell, int from, int[] cells, int count, double[] values) {
+        for (int i = 0; i < count; i++) {
+            values[i] = byCell[from + cells[i]];
         }
     }
 
     /** Null if it has no layer or no step. */
-    private double @Nullable [] stored(Expression.Value value) {
+    private double @Nullable [] joined(Expression.Value value) {
         int layer = visit.layerOf(value);
         int join = value.join();
-        if (layer == LayerSelection.NO_LAYER) {
-            return null;
-        }
-        if (join == Expression.Value.DRIVER) {
-            return layers.computeIfAbsent(value, _ -> new DecodedLayer()).valuesAt(patch, layer, step, numbers);
-        }
-        return partnerSteps[join] == PartnerGrid.NO_STEP
+        return layer == LayerSelection.NO_LAYER || partnerSteps[join] == PartnerGrid.NO_STEP
                 ? null
                 : series.partners.get(join).valuesOf(value, partners.get(join), partnerSteps[join], layer);
     }

@@ -101,7 +101,6 @@ public final class SeriesScanner implements TileScanner {
         patchPruner = new PatchPruner(state.chunk());
         periods = new PeriodFinder(state.chunk());
         visit = new VisitCursor(job, state.chunk());
-        inputs = new SeriesInputs(job, visit);
         matrices = new GroupMatrices(
                 job, state.chunk(), (RectilinearGrid) job.driver().schema().geometry());
         arguments = ExpressionProgram.withPositionalInputs(
@@ -110,15 +109,14 @@ public final class SeriesScanner implements TileScanner {
                 Lists.transform(job.formulas().running(), RunningValue::start));
         nexts = ExpressionProgram.withPositionalInputs(
                 Lists.transform(job.formulas().running(), RunningValue::next));
+        int inputCount = arguments.inputs().size() + starts.inputs().size() + nexts.inputs().size();
+        inputs = new SeriesInputs(job, visit, inputCount);
         running = new RunningPatches(state.carries(), job.formulas().runningColumns());
         bytesPerSlot = Integer.BYTES
                 + state.targets().stream()
                         .mapToLong(target -> SlotTotals.bytesPerSlot((Moments) target.state()))
                         .sum();
-        bytesPerCell = (long) Double.BYTES
-                * (arguments.inputs().size()
-                        + starts.inputs().size()
-                        + nexts.inputs().size());
+        bytesPerCell = (long) Double.BYTES * inputCount;
         state.beforeEachDrain(this::closeAll);
     }
 
@@ -179,6 +177,7 @@ public final class SeriesScanner implements TileScanner {
             return;
         }
         int[] periodOfStep = count(series, patch, run.first(), run.end());
+        inputs.stopBefore(run.end());
         double[][] columns = running.valuesOf(
                 new PatchFootprint(patch),
                 series.matrix.inChunk(),
@@ -215,6 +214,7 @@ public final class SeriesScanner implements TileScanner {
             if (periodOfStep[step] != PeriodFinder.OUTSIDE) {
                 inputs.moveTo(series, patch, step);
                 inputs.count(state.cellCounts());
+                inputs.stopBefore(step + 1);
             }
         }
         return periodOfStep;

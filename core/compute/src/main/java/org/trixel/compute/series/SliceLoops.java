@@ -16,24 +16,8 @@ class SliceLoops {
                 new VectorKernels<>(new SliceLoops(), () -> new VectorSliceLoops(), SliceLoops::warmUp);
     }
 
-    /** A step's row bitmaps, and how its numbers become values. */
-    record Frame(long[] cells, long[] nonZero, long[] missing, double scale, double offset) {}
-
     static SliceLoops best() {
         return Holder.KERNELS.best();
-    }
-
-    /** Writes every cell's value, given the numbers of the non-zero ones. Both arrays need a slice's width to spare. */
-    void spread(float[] numbers, Frame frame, double[] values) {
-        for (int row = 0, rank = 0, at = 0; row < GridPatch.ROWS; at += Long.bitCount(frame.cells[row++])) {
-            Arrays.fill(values, at, at + Long.bitCount(frame.cells[row]), 0);
-            for (long left = Long.compress(frame.nonZero[row], frame.cells[row]); left != 0; left &= left - 1) {
-                values[at + Long.numberOfTrailingZeros(left)] = numbers[rank++] * frame.scale + frame.offset;
-            }
-            for (long left = Long.compress(frame.missing[row], frame.cells[row]); left != 0; left &= left - 1) {
-                values[at + Long.numberOfTrailingZeros(left)] = Double.NaN;
-            }
-        }
     }
 
     /** Counts the values that are not missing, and copies all with NaN in the padding, as the other loops take them. */
@@ -91,10 +75,6 @@ class SliceLoops {
         double[] lengths = new double[4 * Slices.WIDTH];
         Arrays.setAll(lengths, slot -> Math.max(1, 20 - slot));
         Slices slices = new Slices(0, lengths.length, lengths, new int[0], new double[0], false);
-        long[] cells = new long[GridPatch.ROWS];
-        Arrays.fill(cells, 0, 3, -2);
-        Frame frame = new Frame(cells, cells, cells, 1, 0);
-        float[] numbers = new float[GridPatch.MAX_CELLS];
         double[] values = new double[GridPatch.MAX_CELLS];
         double[] padded = new double[GridPatch.MAX_CELLS];
         double[] totals = new double[2 * lengths.length];
@@ -102,7 +82,6 @@ class SliceLoops {
         Arrays.fill(sums[1], Double.NaN);
         return () -> {
             for (double[] each : sums) {
-                loops.spread(numbers, frame, values);
                 loops.count(values, slices, totals, padded);
                 var _ = loops.add(padded, slices, each, totals);
                 loops.raise(padded, -1, slices, totals);

@@ -18,31 +18,6 @@ final class VectorSliceLoops extends SliceLoops {
     private static final int LANES = DOUBLES.length();
 
     @Override
-    void spread(float[] numbers, Frame frame, double[] values) {
-        // The JIT would broadcast a double again at each use, but not its bits.
-        DoubleVector scale = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(frame.scale()))
-                .reinterpretAsDoubles();
-        DoubleVector offset = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(frame.offset()))
-                .reinterpretAsDoubles();
-        DoubleVector nan = DoubleVector.broadcast(DOUBLES, Double.NaN);
-        for (int row = 0, rank = 0, start = 0, end; row < GridPatch.ROWS; row++, start = end) {
-            long nonZero = Long.compress(frame.nonZero()[row], frame.cells()[row]);
-            long missing = Long.compress(frame.missing()[row], frame.cells()[row]);
-            end = start + Long.bitCount(frame.cells()[row]);
-            for (int at = start; at < end; at += LANES, nonZero >>>= LANES, missing >>>= LANES) {
-                ((DoubleVector) FloatVector.fromArray(HALF_FLOATS, numbers, rank)
-                                .convertShape(VectorOperators.F2D, DOUBLES, 0))
-                        .mul(scale)
-                        .add(offset)
-                        .expand(VectorMask.fromLong(DOUBLES, nonZero))
-                        .blend(nan, VectorMask.fromLong(DOUBLES, missing))
-                        .intoArray(values, at);
-                rank += Long.bitCount(nonZero & (1 << LANES) - 1);
-            }
-        }
-    }
-
-    @Override
     void count(double[] values, Slices slices, double[] counts, double[] padded) {
         DoubleVector zero = DoubleVector.zero(DOUBLES);
         DoubleVector one = DoubleVector.broadcast(DOUBLES, 1.0);
