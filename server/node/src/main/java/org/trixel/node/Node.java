@@ -24,6 +24,8 @@ import org.trixel.node.auth.RemovalsService;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.health.GracefulStop;
+import org.trixel.node.health.OwnFitness;
 import org.trixel.node.ingest.ScratchFolder;
 import org.trixel.node.maintenance.gc.BallastFiles;
 import org.trixel.node.maintenance.gc.InitialRetention;
@@ -56,6 +58,7 @@ public final class Node implements AutoCloseable {
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
     private @Nullable NodeAccess access;
+    private @Nullable GracefulStop gracefulStop;
 
     private Node() {}
 
@@ -131,7 +134,8 @@ public final class Node implements AutoCloseable {
                 guard,
                 heap,
                 routes));
-        own(services.startWarmUp());
+        OwnFitness fitness = own(new OwnFitness(network, services.coreUse()));
+        own(services.startWarmUp(fitness));
         gossip.announce(CrashReporter.recorded(dir));
         own(new InitialRetention(catalog, config.initialRetention()));
         Authenticator authenticator = new Authenticator(config.tokens(), catalog);
@@ -161,9 +165,11 @@ public final class Node implements AutoCloseable {
                 sink -> {
                     metrics.report(sink);
                     services.report(sink);
+                    fitness.report(sink, catalog.view().federation().membersAt(self.site()));
                     wanScheduler.report(sink);
                     server.report(sink);
                 });
+        gracefulStop = new GracefulStop(fitness::stops, catalog::handOver, routes::refuseJobs, guard::hasJobs);
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
     }
 
@@ -179,6 +185,13 @@ public final class Node implements AutoCloseable {
     /** Blocks until the node is closed, or throws the reason why it cannot go on. */
     public void awaitStop() {
         InterruptibleWaits.join(stopped);
+    }
+
+    /** Hands its work to others, within seconds. It is to be closed next. */
+    public synchronized void handOver() {
+        if (gracefulStop != null && !parts.isEmpty()) {
+            gracefulStop.run();
+        }
     }
 
     /** Needed only to free ports and files: a node may be killed at any moment. */
