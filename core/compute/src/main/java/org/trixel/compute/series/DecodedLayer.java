@@ -34,7 +34,8 @@ final class DecodedLayer {
             first = step;
             end = Math.min(likelyEnd, step + steps);
             if (values.length < cells * (end - first)) {
-                MemoryAccount.current().add(MemoryUse.FORMULAS, (long) Double.BYTES * (cells * (end - first) - values.length));
+                MemoryAccount.current()
+                        .add(MemoryUse.FORMULAS, (long) Double.BYTES * (cells * (end - first) - values.length));
                 values = new double[cells * (end - first)];
             }
             decoder.decode(nextPatch, wanted, layer, first, end, values);

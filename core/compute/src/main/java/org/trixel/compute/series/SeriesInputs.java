@@ -118,7 +118,9 @@ final class SeriesInputs {
         if (input.expression() instanceof Expression.Value value && value.join() == Expression.Value.DRIVER) {
             int layer = visit.layerOf(value);
             DecodedLayer decoded = layers.computeIfAbsent(value, _ -> new DecodedLayer(decoder, valuesALayer));
-            from = layer == LayerSelection.NO_LAYER ? 0 : decoded.moveTo(patch, series.matrix.inChunk(), layer, step, endStep);
+            from = layer == LayerSelection.NO_LAYER
+                    ? 0
+                    : decoded.moveTo(patch, series.matrix.inChunk(), layer, step, endStep);
             byCell = layer == LayerSelection.NO_LAYER ? null : decoded.values();
         } else {
             byCell = switch (input.expression()) {

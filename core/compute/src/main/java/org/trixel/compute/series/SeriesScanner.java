@@ -109,7 +109,9 @@ public final class SeriesScanner implements TileScanner {
                 Lists.transform(job.formulas().running(), RunningValue::start));
         nexts = ExpressionProgram.withPositionalInputs(
                 Lists.transform(job.formulas().running(), RunningValue::next));
-        int inputCount = arguments.inputs().size() + starts.inputs().size() + nexts.inputs().size();
+        int inputCount = arguments.inputs().size()
+                + starts.inputs().size()
+                + nexts.inputs().size();
         inputs = new SeriesInputs(job, visit, inputCount);
         running = new RunningPatches(state.carries(), job.formulas().runningColumns());
         bytesPerSlot = Integer.BYTES

@@ -3,15 +3,10 @@ package org.trixel.compute.series;
 import static jdk.incubator.vector.VectorOperators.EQ;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
-import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
-import org.trixel.piece.GridPatch;
 
 /** {@link SliceLoops} with the Vector API. */
 final class VectorSliceLoops extends SliceLoops {
