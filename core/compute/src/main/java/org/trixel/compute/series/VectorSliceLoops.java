@@ -3,44 +3,14 @@ package org.trixel.compute.series;
 import static jdk.incubator.vector.VectorOperators.EQ;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
-import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
-import org.trixel.piece.GridPatch;
 
 /** {@link SliceLoops} with the Vector API. */
 final class VectorSliceLoops extends SliceLoops {
     private static final int LANES = DOUBLES.length();
-
-    @Override
-    void spread(float[] numbers, Frame frame, double[] values) {
-        // The JIT would broadcast a double again at each use, but not its bits.
-        DoubleVector scale = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(frame.scale()))
-                .reinterpretAsDoubles();
-        DoubleVector offset = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(frame.offset()))
-                .reinterpretAsDoubles();
-        DoubleVector nan = DoubleVector.broadcast(DOUBLES, Double.NaN);
-        for (int row = 0, rank = 0, start = 0, end; row < GridPatch.ROWS; row++, start = end) {
-            long nonZero = Long.compress(frame.nonZero()[row], frame.cells()[row]);
-            long missing = Long.compress(frame.missing()[row], frame.cells()[row]);
-            end = start + Long.bitCount(frame.cells()[row]);
-            for (int at = start; at < end; at += LANES, nonZero >>>= LANES, missing >>>= LANES) {
-                ((DoubleVector) FloatVector.fromArray(HALF_FLOATS, numbers, rank)
-                                .convertShape(VectorOperators.F2D, DOUBLES, 0))
-                        .mul(scale)
-                        .add(offset)
-                        .expand(VectorMask.fromLong(DOUBLES, nonZero))
-                        .blend(nan, VectorMask.fromLong(DOUBLES, missing))
-                        .intoArray(values, at);
-                rank += Long.bitCount(nonZero & (1 << LANES) - 1);
-            }
-        }
-    }
 
     @Override
     void count(double[] values, Slices slices, double[] counts, double[] padded) {
