@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.plain.PlainScanner;
@@ -26,7 +25,6 @@ import org.trixel.job.group.Regridding;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
-import org.trixel.piece.GridPatch;
 
 /**
  * The map side of a job: scans tiles for one pass over one chunk of the result, and aggregates their cells into a
@@ -70,19 +68,12 @@ public final class ChunkScan {
             return new SeriesScanner(job, state);
         }
         if (RowScanner.canScan(job)) {
-            Supplier<TileScanner> ofStrips = Suppliers.memoize(() -> new RowScanner(job, state));
-            Supplier<TileScanner> ofFrames = Suppliers.memoize(() -> new GridScanner(job, state));
-            return tile -> (mayHaveStrips(tile) ? ofStrips : ofFrames).get().scan(tile);
+            Supplier<TileScanner> byRows = Suppliers.memoize(() -> new RowScanner(job, state));
+            Supplier<TileScanner> bySteps = Suppliers.memoize(() -> new GridScanner(job, state));
+            return tile ->
+                    (RowScanner.suits(job, tile) ? byRows : bySteps).get().scan(tile);
         }
         return PointScanner.canScan(job) ? new PointScanner(job, state) : generalScanner(job, state);
-    }
-
-    /** Over frames alone, {@link GridScanner} is the quicker (journal/decisions/row-engine.md). */
-    private static boolean mayHaveStrips(TileInput tile) {
-        return Stream.concat(
-                        tile.driving().stream(),
-                        tile.partners().values().stream().flatMap(List::stream))
-                .anyMatch(patch -> patch instanceof GridPatch grid && grid.mayHaveStrips());
     }
 
     static TileScanner generalScanner(Job job, ScanState state) {

@@ -33,6 +33,10 @@ record Archive(Dataset dataset, List<Field> fields) {
     /** The patches of each tile. Some files are ingested apart, so that a tile has pieces of different lengths. */
     @SuppressWarnings("ReferenceEquality") // Two fields may be equal, but only one is the last.
     Map<Tile, List<Patch>> cut(Tiling tiling, Random random) {
+        return cut(tiling, random, 6);
+    }
+
+    Map<Tile, List<Patch>> cut(Tiling tiling, Random random, int meanFieldsPerIngest) {
         Map<Tile, List<Patch>> patches = new TreeMap<>();
         Consumer<Batch> sink = batch -> batch.pieces()
                 .forEach((tile, bytes) -> patches.computeIfAbsent(tile, _ -> new ArrayList<>())
@@ -40,7 +44,7 @@ record Archive(Dataset dataset, List<Field> fields) {
         PieceCutter cutter = new PieceCutter(dataset, tiling, 64 << 20, sink);
         for (Field field : fields) {
             cutter.add(new Source(dataset.schema(), field));
-            if (field != fields.getLast() && random.nextInt(6) == 0) {
+            if (field != fields.getLast() && random.nextInt(meanFieldsPerIngest) == 0) {
                 cutter.finish();
                 cutter = new PieceCutter(dataset, tiling, 64 << 20, sink);
             }

@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import org.trixel.compute.rows.RowScanner;
 import org.trixel.compute.rows.loops.FloatScale;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
@@ -35,7 +37,7 @@ import org.trixel.testing.RandomSearch;
 /** The row engine against the general path, on every kind of values, for numbers of steps that fold in every way. */
 class RowScannerTest {
     private static final int KINDS = 14;
-    private static final List<Integer> STEPS = List.of(1, 2, 3, 5, 8, 11, 17, 33);
+    private static final List<Integer> STEPS = List.of(1, 3, 5, 8, 11, 17, 18, 20, 33);
 
     static IntStream seeds() {
         return RandomSearch.seeds(KINDS);
@@ -56,15 +58,17 @@ class RowScannerTest {
                                 steps,
                                 random.nextInt(KINDS),
                                 random));
-        Store store = new Store(archives, new Tiling(random.nextInt(2), 96 * Calendar.HOUR_MILLIS), random);
+        Store store = new Store(
+                archives,
+                new Tiling(random.nextInt(2), 96 * Calendar.HOUR_MILLIS),
+                random,
+                random.nextInt(4) == 0 ? 6 : 1000);
         for (String compute : List.of(
                 "s: sum(d.a), n: count(d.b), t: sum(p.a)",
                 "v: var(d.a), l: min(d.a), g: max(d.a - p.a), w: 'mean(d.a, cos(radians(lat)))', x: sum(d.a * p.a)",
                 "s: sum(near.a), g: max(near.a + d.b), c: 'corr(d.a, p.b)'")) {
-            String near = compute.contains("near")
-                    ? ", near: {dataset: d, match: window, rows: 1, columns: 2, reduce: %s%s}"
-                            .formatted(pick(random, "sum", "mean", "min"), pick(random, "", ", within: 1h"))
-                    : "";
+            String near =
+                    compute.contains("near") ? ", near: {dataset: d, match: %s}".formatted(match(size, random)) : "";
             String text = """
                     from: d
                     time: [2020-02-28, 2020-03-03]
@@ -93,6 +97,25 @@ class RowScannerTest {
         }
     }
 
+    @Test
+    void framesSuitItOnlyForAJoinThatReducesSeveralSteps() {
+        Map<String, Archive> archives = Map.of("d", series("d", 100_000, 20, 0, new Random(1)));
+        Store store = new Store(archives, new Tiling(0, 96 * Calendar.HOUR_MILLIS), new Random(1), 1000);
+        for (String within : List.of("30m", "1h")) {
+            String text = """
+                    from: d
+                    time: [2020-02-28, 2020-03-03]
+                    join: {near: {dataset: d, match: window, rows: 1, columns: 0, reduce: sum, within: %s}}
+                    compute: {s: sum(near.a)}
+                    """.formatted(within);
+            Job job = RandomJobs.bind(text, archives);
+            List<TileInput> tiles =
+                    store.tilesOf(job, job.chunks(store.tiling()).iterator().next());
+            assertThat(tiles.stream().anyMatch(tile -> RowScanner.suits(job, tile)))
+                    .isEqualTo(within.equals("1h"));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {1e-1, 1e-2, 1e-3, 1e-4, 0x1p-10})
     void multiplyingInFloatsGivesEveryCodesNumber(double step) {
@@ -102,6 +125,16 @@ class RowScannerTest {
         assertThat(FloatScale.canMultiply(step)).isTrue();
         assertThat(IntStream.rangeClosed(-max, max).filter(code -> scale.number(code) != coding.number(code, 0)))
                 .isEmpty();
+    }
+
+    private static String match(int size, Random random) {
+        String reduce = ", reduce: " + pick(random, "sum", "mean", "min", "count") + pick(random, "", ", within: 1h");
+        return pick(
+                random,
+                "window, rows: 1, columns: 2" + reduce,
+                "window, rows: 1, columns: 1" + reduce,
+                "radius, km: " + size / 5000 + reduce,
+                "offset, rows: -1, columns: 2");
     }
 
     private static Answer run(Job job, Store store, Random random, BiFunction<Job, ScanState, TileScanner> scanners) {

@@ -25,8 +25,13 @@ final class Store {
     private final Map<String, Map<Tile, List<Patch>>> patches = new HashMap<>();
 
     Store(Map<String, Archive> archives, Tiling tiling, Random random) {
+        this(archives, tiling, random, 6);
+    }
+
+    Store(Map<String, Archive> archives, Tiling tiling, Random random, int meanFieldsPerIngest) {
         this.tiling = tiling;
-        new TreeMap<>(archives).forEach((name, archive) -> patches.put(name, archive.cut(tiling, random)));
+        new TreeMap<>(archives)
+                .forEach((name, archive) -> patches.put(name, archive.cut(tiling, random, meanFieldsPerIngest)));
     }
 
     /** As if those buckets' tiles had been split into the other store's, which are a level deeper. */

@@ -13,11 +13,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.cell.PartnerSteps;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.groups.GridGroups;
 import org.trixel.compute.groups.GroupSink;
 import org.trixel.compute.groups.QuantileSettler;
+import org.trixel.compute.match.search.QueryPoints;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
@@ -93,6 +95,30 @@ public final class RowScanner implements TileScanner {
             case Match.Nearest _, Match.Radius _ -> join.dataset().schema().geometry() instanceof RectilinearGrid;
             case Match.InTrixel _ -> false;
         };
+    }
+
+    /** Whether it scans a tile more quickly than {@code GridScanner} does (journal/decisions/row-engine.md). */
+    public static boolean suits(Job job, TileInput tile) {
+        return mayHaveStrips(tile.driving())
+                || tile.partners().values().stream().anyMatch(RowScanner::mayHaveStrips)
+                || job.joins().stream().anyMatch(join -> reducesSteps(join, tile));
+    }
+
+    private static boolean mayHaveStrips(List<Patch> patches) {
+        return patches.stream().anyMatch(patch -> patch instanceof GridPatch grid && grid.mayHaveStrips());
+    }
+
+    /** Whether a join takes several steps together, for a patch whose lines are not folded. The first patch stands for all. */
+    private static boolean reducesSteps(Join join, TileInput tile) {
+        if (!(join.match() instanceof Match.Reducing)
+                || tile.driving().isEmpty()
+                || !(tile.driving().getFirst() instanceof GridPatch first)
+                || first.slots().fold() > 1) {
+            return false;
+        }
+        PartnerSteps steps =
+                new PartnerSteps(join.eligibility(), tile.partners().getOrDefault(join.alias(), List.of()));
+        return steps.eligibleFor(QueryPoints.timeOfStep(join, first, first.stepCount() / 2), 2).length > 1;
     }
 
     public RowScanner(Job job, ScanState state) {
