@@ -8,7 +8,7 @@ The aim was one engine for rectilinear grids, in place of today's fast paths, an
 |---|---|---|
 | Dense group state, whole groups finished at the holder, results packed tighter | In use | `groups-and-packing.md` |
 | Piece format 5: strips, for smooth fields only | Read always; written only with `-Dtrixel.strips=true` | [strips](strips.md) |
-| The row engine, for every shape that `GridScanner` has | Exact, but **slower than `GridScanner` on most jobs.** DEFAULTUSE | [the engine](row-engine.md) |
+| The row engine, for every shape that `GridScanner` has | Exact, but **slower than `GridScanner` on most jobs.** It takes tiles with strips, and joins that reduce several steps, where it is 1.4 to 5 times as quick. | [the engine](row-engine.md) |
 | Regridding and running values in the engine | Tried, and 2 to 3 times slower than `series`, which stays | `groups-and-packing.md` |
 | Deleting the old fast paths | **Not begun.** `core/compute` is about 6,700 lines longer, where it was to be shorter. | |
 | A node of one core warm in 10 s | Not met, and not measured again. It depends on the deleting. | |
@@ -28,7 +28,7 @@ Decide first whether the engine stays. Two engines side by side are the worst ou
    - Generate one loop for a formula, from codes to sums. Each pass over a register costs 0.2 to 0.45 ns a cell.
    - Turn strips on, add them to the node's warm-up beside frames, and delete as below.
 
-Measure on a quiet machine, and on an Intel one. All figures so far come from one EPYC under a load of 25 to 140.
+Measure on a quiet machine, and on an Intel one. All figures so far come from one EPYC under a load of 25 to 190.
 
 ### The order of deletion
 
