@@ -31,11 +31,11 @@ record Archive(Dataset dataset, List<Field> fields) {
             IngestUnit unit, int columns, int[] latitudes, int[] longitudes, long[] times, List<LayerValues> layers) {}
 
     /** The patches of each tile. Some files are ingested apart, so that a tile has pieces of different lengths. */
-    @SuppressWarnings("ReferenceEquality") // Two fields may be equal, but only one is the last.
     Map<Tile, List<Patch>> cut(Tiling tiling, Random random) {
         return cut(tiling, random, 6);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Two fields may be equal, but only one is the last.
     Map<Tile, List<Patch>> cut(Tiling tiling, Random random, int meanFieldsPerIngest) {
         Map<Tile, List<Patch>> patches = new TreeMap<>();
         Consumer<Batch> sink = batch -> batch.pieces()

@@ -22,6 +22,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import org.trixel.job.join.Reduce;
 
+/** The SIMD version of {@link LimbLoops}. */
 final class VectorLimbLoops extends LimbLoops {
     @Override
     public void split(

@@ -17,6 +17,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 
+/** The SIMD version of {@link SweepLoops}. */
 final class VectorSweepLoops extends SweepLoops {
     @Override
     public void fill(double value, int levels, double[] out, int to, int stride) {

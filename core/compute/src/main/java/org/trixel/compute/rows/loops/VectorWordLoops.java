@@ -22,6 +22,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.rows.Sheet;
 
+/** The SIMD version of {@link WordLoops}. */
 final class VectorWordLoops extends WordLoops {
     @Override
     public void fill(long columns, int slots, int old, int[] words) {
