@@ -4,29 +4,36 @@ The aim was one engine for rectilinear grids, in place of today's fast paths, an
 
 ## State
 
-| part | state | page |
-|---|---|---|
-| Dense group state, whole groups finished at the holder, results packed tighter | In use | `groups-and-packing.md` |
-| Piece format 5: strips, for smooth fields only | Read always; written only with `-Dtrixel.strips=true` | [strips](strips.md) |
-| The row engine, for every shape that `GridScanner` has | Exact, but **slower than `GridScanner` on most jobs.** It takes tiles with strips, and joins that reduce several steps, where it is 1.4 to 5 times as quick. | [the engine](row-engine.md) |
-| Regridding and running values in the engine | Tried, and 2 to 3 times slower than `series`, which stays | `groups-and-packing.md` |
-| Deleting the old fast paths | **Not begun.** `core/compute` is about 6,700 lines longer, where it was to be shorter. | |
-| A node of one core warm in 10 s | Not met, and not measured again. It depends on the deleting. | |
+**The engine and format 5 were built, and are exact, but they are not in the product.** The engine is slower than `GridScanner` on most jobs, so nothing could be deleted. Both are in git history.
+
+| part | state | commit | page |
+|---|---|---|---|
+| Dense group state, whole groups finished at the holder, results packed tighter | In the product | | `groups-and-packing.md` |
+| Piece format 5: strips, for smooth fields only | In history. No release reads it, so it is still open to change. | aaf3c8ae | [strips](strips.md) |
+| The row engine, for every shape that `GridScanner` has: 6,700 lines | In history | 36f83173, which has an earlier state of the strips | [the engine](row-engine.md) |
+| Regridding and running values in the engine | Tried, and 2 to 3 times slower than `series` | | `groups-and-packing.md` |
+| Deleting the old fast paths | Not begun | | |
+| A node of one core warm in 10 s | Not begun, and not measured again | | |
+
+Commit 934f32e9 is the whole product with an earlier state of both in it. Commit 76af8934 took them out, so revert that one before merging the others.
 
 **The engine cannot meet the target for the main job, and the prototype promised more than it held.** Its figures left out opening pieces, layouts, partials and the merge, which today's included.
-[The engine's page](row-engine.md#the-roofline-of-the-main-job) has the sums: at best the scan would be about a third quicker than today's.
+[The engine's page](row-engine.md#the-roofline-of-the-main-job) has the sums: by estimate, a perfect engine would scan about a third more quickly than today's path.
+
+Two faults must be dealt with before either comes back.
+
+- **The engine's vector loops keep older ones from taking over.** `VectorTakeOverTest` fails. See [the engine's page](row-engine.md#an-open-fault-the-take-over).
+- No checksum covered a piece's format number, and one flipped bit turns 4 into 5. The simulation's seed 82 found it. The engine's commit has no fix for that.
 
 ## What is next
 
-Decide first whether the engine stays. Two engines side by side are the worst outcome, and there are two ways out.
-
-1. **Take it out,** and keep strips for long tiles and archives only, where bytes count for more than time. `GridScanner` reads them by expanding them into frames, about seven times slower than it reads frames.
-   Bring over what won: the sweep of a window in time.
-2. **Finish it for smooth fields,** which then take 20% fewer bytes. Leave sparse fields and masks to `GridScanner`, and cut that down to them. In order:
+1. **Bring the one clear gain to `GridScanner`.** It reduces each of a join's steps anew for every driving step. Reducing each step once, and then adding over time, was 1.4 to 5 times as quick for moving windows.
+2. **For the main job, work outside the scan.** The scan has about a quarter of its time to give.
+3. **Bring the engine back only for the bytes of smooth fields,** which strips cut by a fifth. Leave sparse fields and masks to `GridScanner`. Set it beside `GridScanner` after each of these, and stop if it does not gain:
+   - Mend the take-over.
    - Walk a band of patches together, as the prototype does. That shares a line's calls among them, and a window then decodes each line once, not three times.
-   - Test a mask in frames as bitmaps, as `LayerCondition` does, and transpose only the outcome.
+   - Test a mask in frames as bitmaps, as `LayerCondition` does, and transpose only the outcome. Keep the outcome across patches of one step.
    - Generate one loop for a formula, from codes to sums. Each pass over a register costs 0.2 to 0.45 ns a cell.
-   - Turn strips on, add them to the node's warm-up beside frames, and delete as below.
 
 Measure on a quiet machine, and on an Intel one. All figures so far come from one EPYC under a load of 25 to 190.
 

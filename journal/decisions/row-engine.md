@@ -1,7 +1,9 @@
 # The row engine
 
-`core/compute`'s package `rows` scans a rectilinear grid a line at a time: a lane of a vector is a column, and loops run through time. [The track's note](row-engine-track.md) has the state and what is next.
-This page has the engine's design, its figures, and what was tried.
+The row engine scans a rectilinear grid a line at a time: a lane of a vector is a column, and loops run through time. **It lost to `GridScanner` on most jobs, and is in git history only:**
+the package `rows` of `core/compute`, in commit 36f83173. [The track's note](row-engine-track.md) has the state and what is next.
+
+It gave `PlainScanner`'s bits on random jobs, over frames and strips, in long and short patches, with both vector widths and with the scalar fallbacks. It never ran on a node.
 
 ## Figures
 
@@ -26,7 +28,7 @@ The benchmark is `prototypes/turns` in commit 13a4eb68. No peer, no whole job an
 
 Each is the least of its later runs. Rows come from different runs.
 
-**So a tile takes the engine only if it may have strips, or if a join reduces several steps.** `GridScanner` reduces each of those steps anew for every driving step.
+**Its one clear gain is a join that reduces several steps.** `GridScanner` reduces each of those steps anew for every driving step.
 
 | a join that reduces | `GridScanner`; the engine | |
 |---|---|---|
@@ -34,9 +36,7 @@ Each is the least of its later runs. Rows come from different runs.
 | The greatest of 7 steps | 25; 14 | |
 | 3 x 3 cells at 3 steps | 31; 19 | With the scalar fallbacks it is **slower:** 37; 73 |
 | A radius at 3 steps | 63; 35 | |
-| 3 steps, in patches of 4 | 43; 44 | So folded patches stay with `GridScanner` |
-
-The node's warm-up does not run such a job, on either scanner. The engine's five sets of loops are compiled in about 2 s when they are run without a pause.
+| 3 steps, in patches of 4 | 43; 44 | No gain in folded lines |
 
 ## The roofline of the main job
 
@@ -54,6 +54,15 @@ By the profile below that is a fifth or more of its time. So the prototype is ab
 
 The last column takes the prototype's strips and loops, and today's cost for what it lacks. So a perfect engine would scan about a third more quickly than today's path, and a whole job would gain less.
 The engine's column was taken before the partner's words were carried for a whole patch at once. The gain of that was not told apart from the noise.
+
+## An open fault: the take-over
+
+The engine's five sets of vector loops are compiled in about 2 s by themselves. All 23 sets of the product take over in 10 s when one thread runs them in turn.
+But when `VectorKernels` warms them all up together, six to eight sets still allocated after 25 s more, in three runs of three at a load of about 35. `prototypes/turns/Take2.java` in commit c80707ef shows where.
+Among them were older sets: `CodeUnpacker`, `PointLoops`, `CurveLoops` and once `OctetLoops`. So an engine that is used could slow jobs that never reach it.
+
+The cause was not found. Nearly all the allocations are of ints or floats, so the likely one is the engine's half vectors of those. They spoil the type profiles that all loops share inside the Vector API.
+The same trial without the engine's sets was not run. Try whole vectors only, with even and odd lanes apart, as the prototype has them.
 
 ## The design
 
