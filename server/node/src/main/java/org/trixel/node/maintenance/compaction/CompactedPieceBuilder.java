@@ -21,6 +21,7 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
 import org.trixel.piece.codec.BlockStyle;
@@ -38,6 +39,9 @@ import org.trixel.protocol.v1.TileSetProto;
  */
 public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pieces, PieceTaskRunner work) {
     private static final int BYTES_PER_SYNC = 4 << 20;
+
+    /** Of a piece's bytes, what may be left if a batch is to be rewritten only for its format. */
+    private static final double WORTHWHILE_SHARE = 0.9;
 
     /**
      * A source batch.
@@ -64,11 +68,15 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
         }
         // The disk is named before any piece is stored: if its id changes meanwhile, the catalog ignores the receipt.
         Receipt.Builder receipt = catalog.view().blankReceipt(self, catalog.disk());
-        List<Tile> built = buildAll(
-                ModelWire.decode(request.getCompacted()),
-                sourcesOf(request.getSourcesList()),
-                TileSetWire.decode(request.getTiles()),
-                /* isCommitted= */ false);
+        List<Source> sources = sourcesOf(request.getSourcesList());
+        List<Tile> tiles = TileSetWire.decode(request.getTiles());
+        if (request.getIsTrial()) {
+            // It names no node and no disk, so that it could never count as a copy.
+            return Receipt.newBuilder()
+                    .setTiles(TileSetWire.encode(shrinking(sources, tiles)))
+                    .build();
+        }
+        List<Tile> built = buildAll(ModelWire.decode(request.getCompacted()), sources, tiles, /* isCommitted= */ false);
         return receipt.setTiles(TileSetWire.encode(built)).build();
     }
 
@@ -78,6 +86,21 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
         if (!sources.isEmpty()) {
             var _ = buildAll(batch.id(), sources, tiles, /* isCommitted= */ true);
         }
+    }
+
+    private List<Tile> shrinking(List<Source> sources, List<Tile> tiles) {
+        List<Tile> found = new ArrayList<>();
+        for (Tile tile : tiles) {
+            long before = sources.stream()
+                    .mapToLong(source -> pieces.read(new PieceKey(source.id(), tile), Piece::length)
+                            .orElse(0))
+                    .sum();
+            work.run(
+                    () -> compact(sources, tile, /* isCommitted= */ false),
+                    made -> made.filter(piece -> piece.length <= WORTHWHILE_SHARE * before)
+                            .ifPresent(_ -> found.add(tile)));
+        }
+        return found;
     }
 
     private List<Tile> buildAll(BatchId compacted, List<Source> sources, List<Tile> tiles, boolean isCommitted) {

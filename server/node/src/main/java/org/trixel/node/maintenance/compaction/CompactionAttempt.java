@@ -42,6 +42,7 @@ import org.trixel.protocol.v1.Receipt;
 final class CompactionAttempt {
     private static final Logger LOG = LoggerFactory.getLogger(CompactionAttempt.class);
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
+    private static final int TRIALS = 4;
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -72,6 +73,23 @@ final class CompactionAttempt {
             catalog.ingests().abort(id, CATALOG_TIMEOUT);
             throw e;
         }
+    }
+
+    /** Has a few holders build a piece each, and store nothing. Returns whether half of those would be much shorter. */
+    boolean wouldShrink() {
+        BuildCompactedRequest.Builder trial = BuildCompactedRequest.newBuilder()
+                .addAllSources(batches.stream().map(this::sourceOf).toList())
+                .setIsTrial(true);
+        List<Map.Entry<Member, List<Tile>>> shares = List.copyOf(shares().entrySet());
+        int shrinking = 0;
+        for (int number = 0; number < TRIALS && !shares.isEmpty(); number++) {
+            Map.Entry<Member, List<Tile>> share = shares.get(number * shares.size() / TRIALS);
+            Tile tile = share.getValue().get((2 * number + 1) * share.getValue().size() / (2 * TRIALS));
+            trial.setTiles(TileSetWire.encode(List.of(tile)));
+            Receipt receipt = network.call(share.getKey(), PeersGrpc.getBuildCompactedMethod(), trial.build());
+            shrinking += TileSetWire.decode(receipt.getTiles()).size();
+        }
+        return 2 * shrinking >= TRIALS;
     }
 
     private void renew() {

@@ -22,7 +22,7 @@ import org.trixel.protocol.v1.CompactionState;
 
 /**
  * Background compaction, as in an LSM tree: replaces a bucket's small batches by one large one, and rewrites batches in
- * which many units have expired. {@link CompactionBacklog} finds the buckets, {@link SizeTieredPolicy} chooses the
+ * which many units have expired, or that a newer format would shorten ({@link FormatRewriter}). {@link CompactionBacklog} finds the buckets, {@link SizeTieredPolicy} chooses the
  * batches, and a {@link CompactionAttempt} carries out each compaction, one at a time. It uses up no version, and
  * changes no answer.
  *
@@ -40,6 +40,7 @@ public final class Compactor implements AutoCloseable {
     private final Duration renewalPeriod;
     private final PeriodicTask periodicTask;
     private CompactionBacklog backlog;
+    private FormatRewriter rewriter;
     /** The pause before the next attempt. It grows with each failure, which may have had every holder write in vain. */
     private Duration backoff = Duration.ZERO;
 
@@ -49,7 +50,9 @@ public final class Compactor implements AutoCloseable {
         this.catalog = catalog;
         this.renewalPeriod = renewalPeriod;
         backlog = new CompactionBacklog(catalog.view());
-        periodicTask = new PeriodicTask("compaction", PAUSE, this::compactSmall, this::rewriteWasteful);
+        rewriter = new FormatRewriter(network, catalog, renewalPeriod);
+        periodicTask =
+                new PeriodicTask("compaction", PAUSE, this::compactSmall, this::rewriteWasteful, this::rewriteOld);
     }
 
     /** Answers {@code trixel compaction}. */
@@ -100,6 +103,14 @@ public final class Compactor implements AutoCloseable {
             catalog.compactions()
                     .batchesWithDeadSpace(REWRITES_PER_ROUND)
                     .forEach(batch -> attempt(List.of(batch), Optional.empty()));
+        }
+    }
+
+    private void rewriteOld() {
+        if (isActive()) {
+            rewriter.advance();
+        } else if (!catalog.leads()) {
+            rewriter = new FormatRewriter(network, catalog, renewalPeriod);
         }
     }
 
