@@ -42,7 +42,7 @@ def stored(cluster):
 
 
 def test_old_pieces_are_rewritten_and_a_backup_of_them_is_recovered(start_federation, monkeypatch, seed):
-    mirror = start_federation(1, 1, sweep_after="8s")
+    mirror = start_federation(1, 3, sweep_after="8s")
     cluster, backup = mirror.cluster, mirror.folder / "catalog.backup"
     for name in ("rain", "air"):
         mirror.load(name, write_day(mirror.folder, name, 0, seed))
