@@ -11,6 +11,7 @@ from contextlib import ExitStack
 from typing import IO, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from trixel.errors import Refused
 from trixel.result.blocks import runs_of, values_of
@@ -47,7 +48,7 @@ class MemoryTable:
 
 
 def is_sparse(layout: LayoutProto) -> bool:
-    return any(axis.HasField("trixel_level") for axis in layout.axes)
+    return any(axis.WhichOneof("kind") in ("trixel_level", "cells") for axis in layout.axes)
 
 
 class Assembly(ExitStack):
@@ -100,7 +101,7 @@ class Assembly(ExitStack):
 
 
 class _SparseGroups:
-    """Groups by trixel wait on disk until all their ids are known. Only the ids, and then one period, are in memory."""
+    """Sparse groups wait on disk until all their ids are known. Only the ids, and then one period, are in memory."""
 
     def __init__(self, layout: LayoutProto, file: IO[bytes]) -> None:
         self._layout = layout
@@ -112,9 +113,9 @@ class _SparseGroups:
 
     def add(self, block: BlockProto) -> None:
         groups = np.empty(len(block.trixels), self._record)
-        groups["id"], groups["values"] = block.trixels, np.transpose(values_of([block]))
+        groups["id"], groups["values"] = np.array(block.trixels), np.transpose(values_of([block]))
         periods = np.array(block.periods)
-        order = np.argsort(periods)
+        order = np.argsort(periods, kind="stable")
         numbers, starts = np.unique(periods[order], return_index=True)
         with self._lock:
             for period, run in zip(numbers.tolist(), np.split(groups[order], starts[1:]), strict=True):
@@ -122,12 +123,14 @@ class _SparseGroups:
                 self._file.write(run.tobytes())
             self._ids.append(groups["id"].copy())
             if sum(map(len, self._ids)) > 2 * len(self._ids[0]):
-                self._ids = [np.unique(np.concatenate(self._ids))]
+                self._ids = [_distinct(self._ids)]
 
     def write_to(self, table: Table) -> None:
-        # A file cannot have an empty dimension, so a result without groups lists the first trixel.
-        ids = np.unique(np.concatenate(self._ids) if self._runs else [8 << 2 * self._layout.axes[-1].trixel_level])
-        table.begin(header := Header.of(self._layout).with_trixels(ids))
+        # A file cannot have an empty dimension, so a result without groups lists an empty one.
+        axis = self._layout.axes[-1]
+        may_be_empty = axis.cells and isinstance(table, MemoryTable)
+        ids = _distinct(self._ids) if self._runs or may_be_empty else np.array([8 << 2 * axis.trixel_level])
+        table.begin(header := Header.of(self._layout).with_last(np.arange(len(ids)) if axis.cells else ids))
         when_empty = np.array([[entry.when_empty] for entry in self._layout.entries])
         for period in range(math.prod(header.shape[:-1])):
             values = when_empty.repeat(len(ids), axis=1)
@@ -136,3 +139,9 @@ class _SparseGroups:
                 run = np.frombuffer(self._file.read(length), self._record)
                 values[:, np.searchsorted(ids, run["id"])] = run["values"].T
             table.write(period * len(ids), list(values))
+
+
+def _distinct(runs: Sequence[NDArray[np.int64]]) -> NDArray[np.int64]:
+    """Each run is in order already. `numpy.unique` would hash them first, which takes many times as long."""
+    ids = np.sort(np.concatenate(runs), kind="stable")
+    return ids.compress(np.diff(ids, prepend=-1) != 0)
