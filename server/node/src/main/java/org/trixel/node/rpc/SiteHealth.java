@@ -85,7 +85,8 @@ final class SiteHealth {
 
     /** For a node that answers again, but has not yet joined the catalog. Its own word, if it has given any, stands. */
     void isJoining(Member node) {
-        AvoidRequest said = AvoidRequest.newBuilder().setMillis(JOINING.toMillis()).build();
+        AvoidRequest said =
+                AvoidRequest.newBuilder().setMillis(JOINING.toMillis()).build();
         notices.merge(
                 node,
                 new Notice(node, said, new IdleTimeout(JOINING)),

@@ -71,10 +71,11 @@ final class ChunkAttempts {
      */
     void race(Runnable firstAttempt, BooleanSupplier isLate, BiPredicate<Member, MergerPlacement.Terms> hedge) {
         try (TaskGroup attempts = new TaskGroup(Integer.MAX_VALUE)) {
-            attempts.start(() -> attempt(/* isHedge= */ false, () -> {
-                firstAttempt.run();
-                return true;
-            }));
+            attempts.start(() -> attempt(
+                    /* isHedge= */ false, () -> {
+                        firstAttempt.run();
+                        return true;
+                    }));
             Optional<RuntimeException> lack = Optional.empty();
             boolean isHedged = false;
             while (true) {

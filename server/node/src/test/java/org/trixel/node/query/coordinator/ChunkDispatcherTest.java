@@ -1,7 +1,5 @@
 package org.trixel.node.query.coordinator;
 
-import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.node.rpc.Fitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.auth.AccessRole.PEER;
@@ -24,9 +22,11 @@ import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.scheduler.Threads;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
