@@ -22,8 +22,10 @@ final class JobClient {
     private final FailoverNodes nodes;
     private final Duration timeout;
     private final String user;
+    private final boolean recordsLater;
 
-    JobClient(FailoverNodes nodes, Duration timeout, String user) {
+    JobClient(FailoverNodes nodes, Duration timeout, String user, boolean recordsLater) {
+        this.recordsLater = recordsLater;
         this.nodes = nodes;
         this.timeout = timeout;
         this.user = user;
@@ -58,7 +60,7 @@ final class JobClient {
     }
 
     JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
-        SubmitRequest submission = submission(job, snapshot).build();
+        SubmitRequest submission = submission(job, snapshot).setMayRecordLater(recordsLater && snapshot.isEmpty()).build();
         return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
                 .submitting(submission)
                 .from(nodes);

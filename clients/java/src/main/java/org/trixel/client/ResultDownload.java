@@ -52,9 +52,13 @@ final class ResultDownload {
     private int chunkCount;
     private boolean hasStripes;
     private boolean mayHaveBegun;
+    private boolean hasAsked;
     private int resumptions;
     private long savedVersion;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
+
+    /** Submits the job again at the snapshot that it was given, in case its record was lost with its node. */
+    private Optional<SubmitRequest> perhapsUnrecorded = Optional.empty();
 
     ResultDownload(JobId job, ResultSink sink, ProgressListener progress, Duration timeout) {
         this.job = job;
@@ -172,9 +176,12 @@ final class ResultDownload {
                 .setIsResumed(isResumed)
                 .setOmitLayout(part == FetchRequest.Part.LAST);
         only.ifPresent(request::setOnly);
-        unconfirmed.ifPresent(submission -> request.setSubmission(submission.toBuilder()
+        unconfirmed.or(() -> perhapsUnrecorded).ifPresent(submission -> request.setSubmission(submission.toBuilder()
+                // The record of an earlier try may be on its way, and the id must not get two snapshots.
+                .setMayRecordLater(submission.getMayRecordLater() && !hasAsked)
                 .setTimeoutMillis(millis)
                 .setAgeMillis(age.elapsed().toMillis())));
+        hasAsked = true;
         return request.build();
     }
 
@@ -220,6 +227,8 @@ final class ResultDownload {
     }
 
     private void begin(LayoutProto layout) {
+        unconfirmed.filter(SubmitRequest::getMayRecordLater).ifPresent(submission -> perhapsUnrecorded = Optional.of(
+                submission.toBuilder().setSnapshot(layout.getSnapshot()).setSnapshotId(layout.getSnapshotId()).build()));
         unconfirmed = Optional.empty();
         if (snapshot.isEmpty()) {
             snapshot = OptionalLong.of(layout.getSnapshot());

@@ -45,6 +45,8 @@ public final class TrixelClient implements AutoCloseable {
     private final FailoverNodes nodes;
     private final Optional<AccessToken> token;
     private final Duration timeout;
+    private final String user;
+    private final boolean recordsLater;
     private final FederationClient federation;
     private final DatasetClient datasets;
     private final IngestClient ingests;
@@ -65,18 +67,20 @@ public final class TrixelClient implements AutoCloseable {
 
     /** @param token any of the federation's, from which those of new users take its fingerprint */
     public TrixelClient(List<String> urls, Dialer dialer, Optional<AccessToken> token, Duration timeout) {
-        this(new FailoverNodes(urls, dialer), token, timeout, "");
+        this(new FailoverNodes(urls, dialer), token, timeout, "", /* recordsLater= */ false);
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
     }
 
-    private TrixelClient(FailoverNodes nodes, Optional<AccessToken> token, Duration timeout, String user) {
+    private TrixelClient(FailoverNodes nodes, Optional<AccessToken> token, Duration timeout, String user, boolean recordsLater) {
+        this.user = user;
+        this.recordsLater = recordsLater;
         this.token = token;
         this.nodes = nodes;
         this.timeout = timeout;
         federation = new FederationClient(nodes, timeout);
         datasets = new DatasetClient(nodes, timeout);
         ingests = new IngestClient(nodes, timeout, user, datasets);
-        jobs = new JobClient(nodes, timeout, user);
+        jobs = new JobClient(nodes, timeout, user, recordsLater);
     }
 
     /**
@@ -84,7 +88,17 @@ public final class TrixelClient implements AutoCloseable {
      * name does nothing. Closing either client closes both.
      */
     public TrixelClient forUser(String name) {
-        return new TrixelClient(nodes, token, timeout, name);
+        return new TrixelClient(nodes, token, timeout, name, recordsLater);
+    }
+
+    /**
+     * The same connections, for small runs that are answered before the catalog has their records. That saves about a tenth of
+     * a second between sites, and needs no leader. It is off by default, since a job's id is then known only moments after its
+     * answer, and never if its node dies first. Turn it on if you do not fetch runs again by their ids
+     * (journal/decisions/quorum-reads.md).
+     */
+    public TrixelClient recordingLater() {
+        return new TrixelClient(nodes, token, timeout, user, /* recordsLater= */ true);
     }
 
     /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. */

@@ -100,6 +100,18 @@ public interface Catalog extends AutoCloseable {
     JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
 
     /**
+     * A read barrier that needs no leader, for all but the records of jobs. It takes half a second at most, and returns false
+     * if it came to nothing, as it does before format 9. A write must then do.
+     */
+    boolean syncByQuorum();
+
+    /**
+     * Writes a small job's record, with the snapshot that it has, and does not wait for that. The record is lost if this node
+     * dies first, or reaches no leader for minutes. Returns false, and does nothing, if too many are waiting.
+     */
+    boolean confirmLater(JobRecord job);
+
+    /**
      * Changes the settings for splitting hot tiles, as far as they are given. Refuses bad ones ({@code BAD_ARGUMENT}),
      * and a change that was made for older settings ({@code WRITE_CONFLICT}).
      */

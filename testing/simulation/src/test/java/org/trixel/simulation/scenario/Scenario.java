@@ -115,6 +115,11 @@ final class Scenario {
         playWithAnalyses();
     }
 
+    void playRecordingLater() {
+        users.recordLater();
+        play();
+    }
+
     void playWithSharedConfirmations() {
         cluster.log().shareConfirmations(dice.millis(20, 900));
         play();

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.trixel.catalog.v1.Command;
 import org.trixel.client.JobReport;
 import org.trixel.client.PartLimits;
@@ -17,6 +18,7 @@ import org.trixel.client.ProgressListener;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.RetentionPolicy;
@@ -60,6 +62,7 @@ final class Users {
     private final List<Question> asked = new ArrayList<>();
     private boolean asksForAnalyses;
     private boolean asksAgain;
+    private boolean recordsLater;
     private PartLimits partLimits = PartLimits.DEFAULT;
 
     Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
@@ -83,6 +86,10 @@ final class Users {
 
     void askForAnalyses() {
         asksForAnalyses = true;
+    }
+
+    void recordLater() {
+        recordsLater = true;
     }
 
     void askAgain() {
@@ -154,11 +161,25 @@ final class Users {
         long acknowledged = history.newestAcknowledged();
         OptionalLong pinned =
                 dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
+        run(question, pinned, UnaryOperator.identity());
+    }
+
+    void runNewest(Question question) {
+        run(question, OptionalLong.empty(), UnaryOperator.identity());
+    }
+
+    void runAt(Member node, Question question) {
+        run(question, OptionalLong.empty(), _ -> requests.clientOf(node));
+    }
+
+    private void run(Question question, OptionalLong pinned, UnaryOperator<TrixelClient> through) {
+        long acknowledged = history.newestAcknowledged();
         requests.make(
                 "job",
                 question + " at " + pinned,
                 refusalsOf(question, pinned),
-                client -> unlessTooNarrow(question, () -> {
+                usual -> unlessTooNarrow(question, () -> {
+                    TrixelClient client = recordsLater ? through.apply(usual).recordingLater() : through.apply(usual);
                     Received result = new Received(world, history, question);
                     JobReport report = client.run(question.text(), pinned, result, ProgressListener.NONE);
                     result.checkReport(report, pinned.orElse(acknowledged), pinned.orElse(history.newest()));

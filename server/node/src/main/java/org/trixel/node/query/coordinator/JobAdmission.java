@@ -88,6 +88,7 @@ public final class JobAdmission {
     JobPlan confirm(SubmitRequest request, JobCaller caller, Consumer<JobPlanner.Checked> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = askedSnapshot(request, timeout);
+        boolean mayRead = request.getMayRecordLater() && !request.getDetached() && snapshot.isEmpty();
         // A repeat keeps the first confirmation, whatever has been dropped or has expired since.
         while (!plans.isConfirmed(new JobId(request.getId()))) {
             JobPlanner.Checked checked = plans.check(record(request), snapshot, datasetCheck(request, caller), timeout);
@@ -99,6 +100,10 @@ public final class JobAdmission {
                     refuseBeforeListing(checked, snapshot, caller, timeout);
                 }
                 beforeWrite.accept(checked);
+                Optional<JobPlan> read = mayRead ? confirmByReading(request, checked, caller) : Optional.empty();
+                if (read.isPresent()) {
+                    return admit(read.get(), caller);
+                }
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {
                 // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
@@ -117,9 +122,41 @@ public final class JobAdmission {
         checkLimitsAfresh(plan);
         checkSameJob(request, snapshot, plan.record());
         checkClientLimit(request, plan);
+        return admit(plan, caller);
+    }
+
+    private static JobPlan admit(JobPlan plan, JobCaller caller) {
         JobLog.confirmed(plan.record());
         caller.admitted(plan.record());
         return plan;
+    }
+
+    /**
+     * Fixes a small job's snapshot by a quorum read, and leaves its record to be written meanwhile. Empty if the job must be
+     * written first after all, which also makes any refusal the log's.
+     */
+    private Optional<JobPlan> confirmByReading(SubmitRequest request, JobPlanner.Checked guess, JobCaller caller) {
+        try {
+            if (!isSmall(guess) || !catalog.syncByQuorum()) {
+                return Optional.empty();
+            }
+            // Anew, since this node has only now seen every drop and revocation that came before the job.
+            Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+            JobPlanner.Checked checked =
+                    plans.check(record(request), OptionalLong.empty(), datasetCheck(request, caller), timeout);
+            JobPlan plan = guessed(checked);
+            checkClientLimit(request, plan);
+            return isSmall(checked) && !plans.isConfirmed(plan.id()) && catalog.confirmLater(plan.record())
+                    ? Optional.of(plan)
+                    : Optional.empty();
+        } catch (TrixelException _) {
+            TrixelException.throwIfInterrupted();
+            return Optional.empty();
+        }
+    }
+
+    private boolean isSmall(JobPlanner.Checked job) {
+        return JobPlan.isSentWhole(job.record()) && ChunkStreams.shareOf(plans.of(job)).isSmall();
     }
 
     /** A client may have written a dataset's box and levels into the job, which would read only a part of another. */

@@ -1,0 +1,149 @@
+package org.trixel.simulation.scenario;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.result.JobId;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.simulation.machine.Cluster;
+import org.trixel.simulation.machine.Machine;
+import org.trixel.simulation.oracle.Archive;
+import org.trixel.simulation.oracle.Change;
+import org.trixel.simulation.oracle.Question;
+import org.trixel.simulation.world.Host;
+import org.trixel.simulation.world.World;
+
+/**
+ * Jobs that get their snapshots by quorum reads, and are recorded later. Even seeds play the usual {@link Scenario}s with such
+ * jobs. Odd ones play scripts: a crowd of jobs beside ingests, a log without a leader, and a node that dies with a record.
+ */
+public final class LateRecords {
+    private static final int JOBS_IN_A_CROWD = 25;
+
+    private final World world;
+    private final Cluster cluster;
+    private final Users users;
+    private String lastJob = "";
+
+    private LateRecords(Host director, Path folder) {
+        world = director.world();
+        cluster = new Cluster(director, folder);
+        users = Users.of(cluster, new Requests(cluster));
+        users.recordLater();
+    }
+
+    static void main(String[] arguments) {
+        Path folder = Path.of(arguments[0]);
+        Player.playEach(arguments, director -> {
+            if (director.world().seed() % 2 == 0) {
+                new Scenario(director, folder, Growth::draw, (nemesis, _) -> nemesis.strike()).playRecordingLater();
+            } else {
+                new LateRecords(director, folder).play();
+            }
+        });
+    }
+
+    private void play() {
+        var _ = cluster.sockets().tap((_, _, _, message) -> {
+            if (message instanceof FetchRequest request) {
+                lastJob = request.getJob();
+            }
+        });
+        InterruptibleWaits.sleep(Duration.ofSeconds(2));
+        List.of(Archive.values()).forEach(users::create);
+        ingest();
+        crowdBesideIngests();
+        runWithoutALeader();
+        loseTheRecord();
+    }
+
+    /** Slow answers keep a node's rounds under way while versions are made and further jobs arrive. */
+    private void crowdBesideIngests() {
+        cluster.log().delayAnswers(Duration.ofMillis(200));
+        Machine node = world.dice().pick(cluster.machines());
+        try (TaskGroup crowd = new TaskGroup(Integer.MAX_VALUE)) {
+            for (int job = 0; job < JOBS_IN_A_CROWD; job++) {
+                crowd.start(() -> users.runAt(node.member(), Question.draw(world.dice())));
+                if (job % 3 == 0) {
+                    crowd.start(this::ingest);
+                }
+                Runnable catchUp = node.lag();
+                InterruptibleWaits.sleep(world.dice().millis(20, 120));
+                catchUp.run();
+                InterruptibleWaits.sleep(world.dice().millis(1, 60));
+            }
+            crowd.awaitAll();
+        }
+        cluster.log().delayAnswers(Duration.ZERO);
+        InterruptibleWaits.sleep(Duration.ofSeconds(30));
+    }
+
+    private void runWithoutALeader() {
+        Runnable elect = cluster.log().stall();
+        long snapshot = cluster.log().view().version();
+        run();
+        world.check(recordOfLastJob().isEmpty(), "A log without a leader took a record");
+        elect.run();
+        ingest();
+        InterruptibleWaits.sleep(Duration.ofSeconds(3));
+        world.check(
+                recordOfLastJob().map(JobRecord::getSnapshot).equals(Optional.of(snapshot)),
+                "The job read version %s, and its record is %s",
+                snapshot,
+                recordOfLastJob());
+        world.count("job without a leader");
+    }
+
+    /** The client has heard of one snapshot, and the next node must not give it the rest of another. */
+    private void loseTheRecord() {
+        var _ = cluster.log().holdBack(Command.KindCase.CONFIRM);
+        AtomicBoolean hasStruck = new AtomicBoolean();
+        Runnable commit = cluster.log().holdBack(Command.KindCase.COMMIT);
+        long snapshot = cluster.log().view().version();
+        Host director = Host.current();
+        Runnable untap = cluster.sockets().tap((from, _, _, message) -> {
+            if (message instanceof ResultFrame frame && frame.hasBlock() && !hasStruck.getAndSet(true)) {
+                director.after(Duration.ZERO, () -> {
+                    var _ = cluster.machineOf(from).orElseThrow().stop(/* losesPower= */ true);
+                    cluster.log().stopHolding(Command.KindCase.CONFIRM);
+                    commit.run();
+                });
+            }
+        });
+        try (TaskGroup both = new TaskGroup(2)) {
+            both.start(this::ingest);
+            while (!cluster.log().hasHeldBack(Command.KindCase.COMMIT)) {
+                InterruptibleWaits.sleep(Duration.ofMillis(100));
+            }
+            run();
+            if (!hasStruck.getAndSet(true)) {
+                commit.run();
+            }
+            both.awaitAll();
+        }
+        untap.run();
+        recordOfLastJob().ifPresent(record -> {
+            world.check(record.getSnapshot() == snapshot, "The job went on from another snapshot");
+            world.count("job resumed without a record");
+        });
+    }
+
+    private Optional<JobRecord> recordOfLastJob() {
+        return cluster.log().view().job(new JobId(lastJob));
+    }
+
+    private void run() {
+        users.runNewest(Question.draw(world.dice()));
+    }
+
+    private void ingest() {
+        users.change(Change.drawIngest(Archive.RAIN, world.dice()));
+    }
+}
