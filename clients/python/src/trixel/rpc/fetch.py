@@ -1,5 +1,6 @@
 """The client's end of a job: streams its result, and resumes at another node with the chunks that are still missing."""
 
+import os
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -41,6 +42,10 @@ class Download:
         self._federation = federation
         self._job = job if isinstance(job, str) else job.id
         self._unconfirmed = None if isinstance(job, str) else job
+        # As the Java client's `recordingLater`, which says what it gains and costs (journal/decisions/quorum-reads.md).
+        self._records_later = only is None and os.environ.get("TRIXEL_RECORD_LATER") == "1"
+        self._has_asked = False
+        self._perhaps_unrecorded: SubmitRequest | None = None
         self._only = only
         self._on_layout, self._on_blocks, self._on_progress = on_layout, on_blocks, on_progress
         self._began = time.monotonic()
@@ -88,21 +93,26 @@ class Download:
         request = self._request_for_rest(
             node,
             part=FetchRequest.FIRST if self._only is None else FetchRequest.WHOLE,
-            submission=self._unconfirmed,
             only=None if self._only is None else ChunkSet(indices=self._only),
             omit_layout=self._only is not None and self._on_layout is None,
             wants_header=self._on_layout is not None and self._layout is None,
         )
-        if self._unconfirmed:
-            request.submission.timeout_millis = request.catalog_timeout_millis
-            request.submission.age_millis = int(1000 * (time.monotonic() - self._began))
+        # The record of an earlier try may be on its way, and the id must not get two snapshots.
+        if self._records_later and self._unconfirmed and not self._has_asked:
+            request.submission.may_record_later = True
+        self._has_asked = True
         return request
 
     def _request_for_rest(self, node: Node, **fields: Any) -> FetchRequest:
         tally = self._tally
-        return self._request(
+        request = self._request(
             node, done_chunks=tally.done_chunks, counts=tally.counts, is_resumed=self._may_have_begun, **fields
         )
+        if submission := self._unconfirmed or self._perhaps_unrecorded:
+            request.submission.CopyFrom(submission)
+            request.submission.timeout_millis = request.catalog_timeout_millis
+            request.submission.age_millis = request.age_millis
+        return request
 
     def _request(self, node: Node, **fields: Any) -> FetchRequest:
         return FetchRequest(
@@ -155,6 +165,10 @@ class Download:
             self._signs.progressed()
 
     def _begin(self, frame: ResultFrame) -> None:
+        if self._records_later and self._unconfirmed:
+            pinned = self._perhaps_unrecorded = SubmitRequest()
+            pinned.CopyFrom(self._unconfirmed)
+            pinned.snapshot, pinned.snapshot_id = frame.layout.snapshot, frame.layout.snapshot_id
         self._layout, self.chunking, self._unconfirmed = frame.layout, frame.chunking, None
         if self._on_layout:
             self._on_layout(frame.layout)

@@ -60,7 +60,9 @@ final class JobClient {
     }
 
     JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
-        SubmitRequest submission = submission(job, snapshot).setMayRecordLater(recordsLater && snapshot.isEmpty()).build();
+        SubmitRequest submission = submission(job, snapshot)
+                .setMayRecordLater(recordsLater && snapshot.isEmpty())
+                .build();
         return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
                 .submitting(submission)
                 .from(nodes);

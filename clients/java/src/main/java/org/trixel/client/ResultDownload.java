@@ -176,11 +176,13 @@ final class ResultDownload {
                 .setIsResumed(isResumed)
                 .setOmitLayout(part == FetchRequest.Part.LAST);
         only.ifPresent(request::setOnly);
-        unconfirmed.or(() -> perhapsUnrecorded).ifPresent(submission -> request.setSubmission(submission.toBuilder()
-                // The record of an earlier try may be on its way, and the id must not get two snapshots.
-                .setMayRecordLater(submission.getMayRecordLater() && !hasAsked)
-                .setTimeoutMillis(millis)
-                .setAgeMillis(age.elapsed().toMillis())));
+        unconfirmed
+                .or(() -> perhapsUnrecorded)
+                .ifPresent(submission -> request.setSubmission(submission.toBuilder()
+                        // The record of an earlier try may be on its way, and the id must not get two snapshots.
+                        .setMayRecordLater(submission.getMayRecordLater() && !hasAsked)
+                        .setTimeoutMillis(millis)
+                        .setAgeMillis(age.elapsed().toMillis())));
         hasAsked = true;
         return request.build();
     }
@@ -227,8 +229,12 @@ final class ResultDownload {
     }
 
     private void begin(LayoutProto layout) {
-        unconfirmed.filter(SubmitRequest::getMayRecordLater).ifPresent(submission -> perhapsUnrecorded = Optional.of(
-                submission.toBuilder().setSnapshot(layout.getSnapshot()).setSnapshotId(layout.getSnapshotId()).build()));
+        unconfirmed
+                .filter(SubmitRequest::getMayRecordLater)
+                .ifPresent(submission -> perhapsUnrecorded = Optional.of(submission.toBuilder()
+                        .setSnapshot(layout.getSnapshot())
+                        .setSnapshotId(layout.getSnapshotId())
+                        .build()));
         unconfirmed = Optional.empty();
         if (snapshot.isEmpty()) {
             snapshot = OptionalLong.of(layout.getSnapshot());

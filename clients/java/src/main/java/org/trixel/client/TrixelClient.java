@@ -71,7 +71,8 @@ public final class TrixelClient implements AutoCloseable {
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
     }
 
-    private TrixelClient(FailoverNodes nodes, Optional<AccessToken> token, Duration timeout, String user, boolean recordsLater) {
+    private TrixelClient(
+            FailoverNodes nodes, Optional<AccessToken> token, Duration timeout, String user, boolean recordsLater) {
         this.user = user;
         this.recordsLater = recordsLater;
         this.token = token;
@@ -101,10 +102,12 @@ public final class TrixelClient implements AutoCloseable {
         return new TrixelClient(nodes, token, timeout, user, /* recordsLater= */ true);
     }
 
-    /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. */
+    /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. {@code TRIXEL_RECORD_LATER=1} gives {@link #recordingLater}. */
     public static TrixelClient fromEnvironment(Duration timeout) {
-        return new TrixelClient(urlsFromEnvironment(), ClientTokens.fromEnvironment(System.getenv()), timeout)
+        TrixelClient client = new TrixelClient(
+                        urlsFromEnvironment(), ClientTokens.fromEnvironment(System.getenv()), timeout)
                 .forUser(System.getenv().getOrDefault("TRIXEL_USER", System.getProperty("user.name")));
+        return "1".equals(System.getenv("TRIXEL_RECORD_LATER")) ? client.recordingLater() : client;
     }
 
     /** The nodes that {@code TRIXEL_URL} lists. */

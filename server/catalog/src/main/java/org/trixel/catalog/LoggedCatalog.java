@@ -205,7 +205,9 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public boolean syncByQuorum() {
-        return view().format() >= FIRST_FORMAT_WITH_QUORUM_READS && hasCaughtUp() && barrier.tryToPass(this::catchUpByQuorum);
+        return view().format() >= FIRST_FORMAT_WITH_QUORUM_READS
+                && hasCaughtUp()
+                && barrier.tryToPass(this::catchUpByQuorum);
     }
 
     @Override

@@ -23,26 +23,37 @@ class QuorumReadsTest {
 
     @Test
     void aVoterCountsAnEntryBeforeItKnowsItCommittedAndOnlyAmongItsOwnSeats() throws Exception {
-        try (FakeLeader leader = new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()))) {
-            List<String> seats = leader.voter().seats().stream().map(VoterSeat::id).toList();
+        try (FakeLeader leader =
+                new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()))) {
+            List<String> seats =
+                    leader.voter().seats().stream().map(VoterSeat::id).toList();
             leader.assertAcknowledged(leader.append(0, 1, FakeLeader.TERM, 10));
             leader.assertAcknowledged(leader.append(2, 3, FakeLeader.TERM));
 
             LogTail tail = leader.voter().tailAmong(seats).orElseThrow();
 
-            assertThat(List.of(tail.getTerm(), tail.getIndex(), tail.getLastIndex())).containsExactly(FakeLeader.TERM, 1L, 3L);
+            assertThat(List.of(tail.getTerm(), tail.getIndex(), tail.getLastIndex()))
+                    .containsExactly(FakeLeader.TERM, 1L, 3L);
             assertThat(leader.voter().tailAmong(seats.subList(0, 2))).isEmpty();
         }
     }
 
     @Test
     void aVoterBelowItsFloorDoesNotAnswer() throws Exception {
-        VoterState floor = VoterState.newBuilder().setLastTerm(FakeLeader.TERM).setLastIndex(9).build();
+        VoterState floor = VoterState.newBuilder()
+                .setLastTerm(FakeLeader.TERM)
+                .setLastIndex(9)
+                .build();
         VoterStart unproven = new VoterStart(VoterStart.FRESH.state(), -1, floor);
-        try (FakeLeader leader = new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()), unproven)) {
+        try (FakeLeader leader =
+                new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()), unproven)) {
             leader.assertAcknowledged(leader.append(0, 1, FakeLeader.TERM));
 
-            assertThat(leader.voter().tailAmong(leader.voter().seats().stream().map(VoterSeat::id).toList())).isEmpty();
+            assertThat(leader.voter()
+                            .tailAmong(leader.voter().seats().stream()
+                                    .map(VoterSeat::id)
+                                    .toList()))
+                    .isEmpty();
         }
     }
 
@@ -58,7 +69,9 @@ class QuorumReadsTest {
 
             assertThat(nodes.catalog("b2").confirmLater(job)).isTrue();
 
-            await("it is recorded", () -> nodes.catalog("a1").view().job(Samples.jobId("late")).equals(Optional.of(job)));
+            await(
+                    "it is recorded",
+                    () -> nodes.catalog("a1").view().job(Samples.jobId("late")).equals(Optional.of(job)));
         }
     }
 

@@ -374,7 +374,11 @@ class SimulationTest {
                 .isEmpty();
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
-                .contains("quorum read", "quorum read came to nothing", "job without a leader", "job resumed without a record");
+                .contains(
+                        "quorum read",
+                        "quorum read came to nothing",
+                        "job without a leader",
+                        "job resumed without a record");
     }
 
     @Test

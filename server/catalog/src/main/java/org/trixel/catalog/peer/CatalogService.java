@@ -173,10 +173,12 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     public void readByQuorum(ReadByQuorumRequest request, StreamObserver<ReadByQuorumReply> reply) {
         handleAtOnce(reply, () -> {
             checkBootstrap(request.getBootstrapId());
-            var _ = quorumReads.runRound().thenAccept(answer -> handleAtOnce(reply, () -> {
-                checkBootstrap(request.getBootstrapId());
-                complete(reply, answer);
-            }));
+            var _ = quorumReads
+                    .runRound()
+                    .thenAccept(answer -> handleAtOnce(reply, () -> {
+                        checkBootstrap(request.getBootstrapId());
+                        complete(reply, answer);
+                    }));
         });
     }
 

@@ -60,7 +60,8 @@ public final class QuorumReads {
         if (relay.isEmpty()) {
             return Optional.empty();
         }
-        ReadByQuorumRequest request = ReadByQuorumRequest.newBuilder().setBootstrapId(lineage).build();
+        ReadByQuorumRequest request =
+                ReadByQuorumRequest.newBuilder().setBootstrapId(lineage).build();
         try {
             CompletableFuture<ReadByQuorumReply> reply = relay.get().equals(node.self())
                     ? runRound()

@@ -85,7 +85,8 @@ public final class QuorumRounds {
         Head before = replica.head();
         List<String> seats = before.getSeatsList();
         resting.values().removeIf(IdleTimeout::isOver);
-        List<String> asked = seats.stream().filter(seat -> !resting.containsKey(seat)).toList();
+        List<String> asked =
+                seats.stream().filter(seat -> !resting.containsKey(seat)).toList();
         BlockingQueue<Optional<LogTail>> arrivals = new LinkedBlockingQueue<>();
         asked.forEach(seat -> ask(seat, seats, arrivals));
 
@@ -101,7 +102,8 @@ public final class QuorumRounds {
                 // A further answer may settle it too.
                 var _ = replica.await(head -> head.getIndex() > index, POLL);
             } else {
-                Optional.ofNullable(InterruptibleWaits.poll(arrivals, time.left())).ifPresent(heard::add);
+                Optional.ofNullable(InterruptibleWaits.poll(arrivals, time.left()))
+                        .ifPresent(heard::add);
             }
         }
         return Optional.empty();
@@ -109,7 +111,8 @@ public final class QuorumRounds {
 
     private void ask(String seat, List<String> seats, BlockingQueue<Optional<LogTail>> arrivals) {
         var _ = voters.readTail(VoterSeat.parse(seat), seats).whenComplete((tail, _) -> {
-            Optional<LogTail> valid = Optional.ofNullable(tail).filter(its -> its.getSeat().equals(seat));
+            Optional<LogTail> valid =
+                    Optional.ofNullable(tail).filter(its -> its.getSeat().equals(seat));
             if (valid.isEmpty()) {
                 resting.put(seat, new IdleTimeout(REST));
             }
@@ -123,11 +126,13 @@ public final class QuorumRounds {
      * @param before the replica's head from before they were asked for
      */
     static Optional<LogTail> outcomeOf(CatalogReplica replica, Head before, List<LogTail> tails) {
-        List<LogTail> settled = tails.stream().filter(tail -> isSettled(replica, tail)).toList();
+        List<LogTail> settled =
+                tails.stream().filter(tail -> isSettled(replica, tail)).toList();
         long lastIndex = settled.stream().mapToLong(LogTail::getLastIndex).max().orElse(-1);
         // A replica that has more than a majority has is of another history, as after a restore of all voters.
         return 2 * settled.size() > before.getSeatsCount() && lastIndex >= before.getIndex()
-                ? Optional.of(replica.lastChange().asTail().setLastIndex(lastIndex).build())
+                ? Optional.of(
+                        replica.lastChange().asTail().setLastIndex(lastIndex).build())
                 : Optional.empty();
     }
 

@@ -23,7 +23,8 @@ public final class LogTails {
      *
      * @param log gives nothing for an entry that has just been purged or overruled, and then neither does this
      */
-    public static Optional<LogTail.Builder> of(CatalogReplica replica, long lastIndex, LongFunction<Optional<Entry>> log) {
+    public static Optional<LogTail.Builder> of(
+            CatalogReplica replica, long lastIndex, LongFunction<Optional<Entry>> log) {
         // In this order, so that the last change covers all that the loop leaves out.
         long applied = replica.index();
         LogTail.Builder tail = replica.lastChange().asTail().setLastIndex(Math.max(applied, lastIndex));

@@ -218,7 +218,10 @@ public final class RaftVoter implements AutoCloseable {
         if (!isAlive()
                 || !isProven()
                 || !latest.getPreviousPeers().isEmpty()
-                || !Set.copyOf(seats).equals(latest.getCurrentPeers().stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()))) {
+                || !Set.copyOf(seats)
+                        .equals(latest.getCurrentPeers().stream()
+                                .map(peer -> peer.getId().toString())
+                                .collect(Collectors.toSet()))) {
             return Optional.empty();
         }
         return LogTails.of(replica, division.getRaftLog().getNextIndex() - 1, this::entryAt)

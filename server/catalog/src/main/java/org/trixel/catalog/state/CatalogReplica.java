@@ -300,7 +300,9 @@ public final class CatalogReplica implements AutoCloseable {
 
     /** False if the replica has not reached that entry, or no longer keeps it. */
     public boolean hasOtherHistoryAt(long index, long historyThere) {
-        return history.historyAt(head(), index).filter(own -> own != historyThere).isPresent();
+        return history.historyAt(head(), index)
+                .filter(own -> own != historyThere)
+                .isPresent();
     }
 
     /** The hash of all entries up to the one that made a version. Empty if this replica has made no such version. */

@@ -58,8 +58,9 @@ class QuorumModelTest {
     private record Tail(int term, int index) {}
 
     private static final class Node {
-        static final Comparator<List<Entry>> BY_LOG =
-                Comparator.<List<Entry>>comparingInt(log -> log.getLast().term()).thenComparingInt(List::size);
+        static final Comparator<List<Entry>> BY_LOG = Comparator.<List<Entry>>comparingInt(
+                        log -> log.getLast().term())
+                .thenComparingInt(List::size);
 
         List<Entry> log;
         List<Entry> floor;
@@ -104,11 +105,19 @@ class QuorumModelTest {
         History play() {
             for (int step = 0; step < STEPS; step++) {
                 int one = random.nextInt(NODES);
-                int leader = IntStream.range(0, NODES).map(n -> (n + one) % NODES).filter(n -> nodes.get(n).leads).findFirst().orElse(-1);
+                int leader = IntStream.range(0, NODES)
+                        .map(n -> (n + one) % NODES)
+                        .filter(n -> nodes.get(n).leads)
+                        .findFirst()
+                        .orElse(-1);
                 switch (random.nextInt(leader < 0 ? 1 : 40)) {
                     case 0 -> elect(one);
                     case 1 -> restore(nodes.get(one));
-                    case 2, 3, 4 -> append(nodes.get(leader), random.nextBoolean(), nodes.get(leader).seats());
+                    case 2, 3, 4 ->
+                        append(
+                                nodes.get(leader),
+                                random.nextBoolean(),
+                                nodes.get(leader).seats());
                     case 5, 6, 7 -> changeSeats(nodes.get(leader));
                     case 8, 9, 24, 25 -> readerApplied = random.nextInt(readerApplied, committed.size());
                     case 10, 11 -> beginRead();
@@ -121,7 +130,8 @@ class QuorumModelTest {
         }
 
         static boolean isQuorum(List<Set<Integer>> seats, IntPredicate agrees) {
-            return seats.stream().allMatch(set -> 2 * set.stream().filter(agrees::test).count() > set.size());
+            return seats.stream()
+                    .allMatch(set -> 2 * set.stream().filter(agrees::test).count() > set.size());
         }
 
         void elect(int candidate) {
@@ -157,7 +167,10 @@ class QuorumModelTest {
         /** Only once the last step is committed, in this term. */
         void changeSeats(Node leader) {
             Entry applied = leader.log.get(leader.applied);
-            if (applied.term() == leader.term && leader.log.stream().skip(leader.applied).allMatch(entry -> entry.seats().equals(applied.seats()))) {
+            if (applied.term() == leader.term
+                    && leader.log.stream()
+                            .skip(leader.applied)
+                            .allMatch(entry -> entry.seats().equals(applied.seats()))) {
                 Set<Integer> next = new TreeSet<>();
                 random.ints(0, NODES).distinct().limit(random.nextInt(1, 4)).forEach(next::add);
                 List<Set<Integer>> now = leader.seats();
@@ -171,12 +184,19 @@ class QuorumModelTest {
                 follower.leads = false;
                 follower.log = new ArrayList<>(leader.log);
                 follower.applied = Math.max(follower.applied, leader.applied);
-                follower.floor = follower.isProven() ? follower.log.subList(0, 1).stream().toList() : follower.floor;
+                follower.floor = follower.isProven()
+                        ? follower.log.subList(0, 1).stream().toList()
+                        : follower.floor;
             }
-            if (isQuorum(leader.seats(), voter -> nodes.get(voter).term == leader.term && nodes.get(voter).log.equals(leader.log))) {
+            if (isQuorum(
+                    leader.seats(),
+                    voter -> nodes.get(voter).term == leader.term
+                            && nodes.get(voter).log.equals(leader.log))) {
                 leader.applied = leader.log.size() - 1;
                 int shared = Math.min(committed.size(), leader.log.size());
-                assertThat(leader.log.subList(0, shared)).as("the model's own safety").isEqualTo(committed.subList(0, shared));
+                assertThat(leader.log.subList(0, shared))
+                        .as("the model's own safety")
+                        .isEqualTo(committed.subList(0, shared));
                 committed = leader.log.size() > committed.size() ? List.copyOf(leader.log) : committed;
             }
         }
@@ -194,7 +214,10 @@ class QuorumModelTest {
         }
 
         static int lastChange(List<Entry> log, int from) {
-            return IntStream.iterate(from, index -> index - 1).filter(index -> log.get(index).isChange()).findFirst().orElseThrow();
+            return IntStream.iterate(from, index -> index - 1)
+                    .filter(index -> log.get(index).isChange())
+                    .findFirst()
+                    .orElseThrow();
         }
 
         void answer(int voter) {
@@ -205,7 +228,8 @@ class QuorumModelTest {
                 default -> node.seats().equals(List.of(asked));
             };
             if (asked.contains(voter) && hasThoseSeats && (node.isProven() || flaw == Flaw.UNPROVEN_DISK_ANSWERS)) {
-                int index = lastChange(node.log, flaw == Flaw.REPORTS_ONLY_WHAT_IS_COMMITTED ? node.applied : node.log.size() - 1);
+                int index = lastChange(
+                        node.log, flaw == Flaw.REPORTS_ONLY_WHAT_IS_COMMITTED ? node.applied : node.log.size() - 1);
                 answers.putIfAbsent(voter, new Tail(node.log.get(index).term(), index));
             }
         }

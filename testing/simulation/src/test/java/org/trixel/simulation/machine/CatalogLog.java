@@ -238,8 +238,13 @@ public final class CatalogLog {
             return answer;
         }
         director.after(links.delay(reader, voter), () -> {
-            if (voter.isRunning() && links.isOpen(voter, reader) && seats.equals(truth.head().getSeatsList())) {
-                LogTail tail = LogTails.of(truth, truth.index(), _ -> Optional.empty()).orElseThrow().setSeat(seat.id()).build();
+            if (voter.isRunning()
+                    && links.isOpen(voter, reader)
+                    && seats.equals(truth.head().getSeatsList())) {
+                LogTail tail = LogTails.of(truth, truth.index(), _ -> Optional.empty())
+                        .orElseThrow()
+                        .setSeat(seat.id())
+                        .build();
                 director.after(links.delay(voter, reader).plus(answerDelay), () -> answer.complete(tail));
             }
         });

@@ -156,7 +156,8 @@ public final class JobAdmission {
     }
 
     private boolean isSmall(JobPlanner.Checked job) {
-        return JobPlan.isSentWhole(job.record()) && ChunkStreams.shareOf(plans.of(job)).isSmall();
+        return JobPlan.isSentWhole(job.record())
+                && ChunkStreams.shareOf(plans.of(job)).isSmall();
     }
 
     /** A client may have written a dataset's box and levels into the job, which would read only a part of another. */
