@@ -67,7 +67,7 @@ public final class TrixelClient implements AutoCloseable {
 
     /** @param token any of the federation's, from which those of new users take its fingerprint */
     public TrixelClient(List<String> urls, Dialer dialer, Optional<AccessToken> token, Duration timeout) {
-        this(new FailoverNodes(urls, dialer), token, timeout, "", /* recordsLater= */ false);
+        this(new FailoverNodes(urls, dialer), token, timeout, "", "1".equals(System.getenv("TRIXEL_RECORD_LATER")));
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
     }
 
@@ -95,19 +95,17 @@ public final class TrixelClient implements AutoCloseable {
     /**
      * The same connections, for small runs that are answered before the catalog has their records. That saves about a tenth of
      * a second between sites, and needs no leader. It is off by default, since a job's id is then known only moments after its
-     * answer, and never if its node dies first. Turn it on if you do not fetch runs again by their ids
+     * answer, and never if its node dies first. Turn it on if you do not fetch runs again by their ids, here or by {@code TRIXEL_RECORD_LATER=1}
      * (journal/decisions/quorum-reads.md).
      */
     public TrixelClient recordingLater() {
         return new TrixelClient(nodes, token, timeout, user, /* recordsLater= */ true);
     }
 
-    /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. {@code TRIXEL_RECORD_LATER=1} gives {@link #recordingLater}. */
+    /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. */
     public static TrixelClient fromEnvironment(Duration timeout) {
-        TrixelClient client = new TrixelClient(
-                        urlsFromEnvironment(), ClientTokens.fromEnvironment(System.getenv()), timeout)
+        return new TrixelClient(urlsFromEnvironment(), ClientTokens.fromEnvironment(System.getenv()), timeout)
                 .forUser(System.getenv().getOrDefault("TRIXEL_USER", System.getProperty("user.name")));
-        return "1".equals(System.getenv("TRIXEL_RECORD_LATER")) ? client.recordingLater() : client;
     }
 
     /** The nodes that {@code TRIXEL_URL} lists. */
