@@ -41,7 +41,8 @@ class JobAgeTest {
             default -> Pong.newBuilder().setReady(true).build();
         });
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer)) {
-            assertThatThrownBy(() -> call.accept(new JobClient(nodes, Duration.ofMinutes(1), "")))
+            assertThatThrownBy(() ->
+                            call.accept(new JobClient(nodes, Duration.ofMinutes(1), "", /* recordsLater= */ false)))
                     .hasMessage("Seen twice.");
         }
         assertThat(ages.get(1) - ages.get(0)).isGreaterThanOrEqualTo(FIRST_TRY.toMillis());
