@@ -159,6 +159,7 @@ public record SaveService(
         return FetchRequest.newBuilder()
                 .setJob(request.getJob())
                 .setAcceptsPacked(true)
+                .setAcceptsFloatPlanes(true)
                 .setTimeoutMillis(request.getTimeoutMillis())
                 .setCatalogTimeoutMillis(request.getCatalogTimeoutMillis())
                 .setAgeMillis(request.getAgeMillis())

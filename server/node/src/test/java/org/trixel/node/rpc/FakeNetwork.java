@@ -2,6 +2,7 @@ package org.trixel.node.rpc;
 
 import io.grpc.MethodDescriptor;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -18,6 +19,8 @@ public final class FakeNetwork implements PeerNetwork {
 
     public final RpcRoutes routes = new RpcRoutes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    public final Map<Member, Fitness> fitness = new ConcurrentHashMap<>();
+    final Set<Member> doubted = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
     private final RepairRateLimiter repairRateLimiter;
@@ -46,6 +49,16 @@ public final class FakeNetwork implements PeerNetwork {
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         routes.answerPeer(self(), method, request, replies);
+    }
+
+    @Override
+    public Fitness fitnessOf(Member member) {
+        return fitness.getOrDefault(member, PeerNetwork.super.fitnessOf(member));
+    }
+
+    @Override
+    public void doubt(Member member) {
+        doubted.add(member);
     }
 
     @Override

@@ -140,7 +140,7 @@ public final class LateRecords {
     }
 
     private void run() {
-        users.runNewest(Question.draw(world.dice()));
+        users.runAtNewest(Question.draw(world.dice()));
     }
 
     private void ingest() {

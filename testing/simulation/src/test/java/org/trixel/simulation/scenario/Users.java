@@ -15,6 +15,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.client.JobReport;
 import org.trixel.client.PartLimits;
 import org.trixel.client.ProgressListener;
+import org.trixel.client.TrixelClient;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -164,8 +165,8 @@ final class Users {
         run(question, pinned, UnaryOperator.identity());
     }
 
-    void runNewest(Question question) {
-        run(question, OptionalLong.empty(), UnaryOperator.identity());
+    void runAtNewest(Question plain) {
+        run(adapt(plain), OptionalLong.empty(), UnaryOperator.identity());
     }
 
     void runAt(Member node, Question question) {
