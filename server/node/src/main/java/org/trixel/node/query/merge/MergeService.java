@@ -14,6 +14,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultCompression;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.rpc.DelayTimer;
@@ -54,6 +55,10 @@ public final class MergeService {
                 new StagePreparation.Known());
         stageChunks = new StageChunks(results.stages());
         aheadChunks = new AheadChunks(node, plans, results, maxAheadStandstill);
+    }
+
+    CombineService combinerWithin(MemoryPool room) {
+        return new CombineService(node, plans, room);
     }
 
     public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {
