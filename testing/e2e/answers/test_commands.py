@@ -200,6 +200,20 @@ def test_a_submitted_job_keeps_its_snapshot_and_is_fetched_through_any_node(mirr
     cluster.call("result", "no-such-job", "-o", tmp_path / "none.nc", json=True).failed()
 
 
+def test_a_run_that_is_recorded_later_is_fresh_and_is_soon_fetched_by_its_id(mirror, tmp_path, random):
+    cluster = mirror.cluster
+    first, *_, last = cluster.names()
+    mirror.load("quick", small_grid(tmp_path / "a.nc", random, [0]))
+    job = {"from": "quick", "time": ["2016-01-01", "2016-01-02"], "compute": {"x": "sum(quick.x)"}}
+    report = mirror.check(job, node=last, env={"TRIXEL_RECORD_LATER": "1"})
+    mirror.ingest("quick", small_grid(tmp_path / "b.nc", random, [0]))
+
+    again = cluster.json("result", report["job"], "-o", tmp_path / "again.nc", node=first)
+
+    assert again["snapshot_id"] == report["snapshot_id"]
+    compare(tmp_path / "again.nc", report["expected"])
+
+
 def test_concurrent_ingests_each_get_a_version_of_their_own(mirror, tmp_path, random):
     files = [small_grid(tmp_path / f"{n}.nc", random, [0, 100 + n]) for n in range(6)]
     mirror.create("raced", files[0])

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.result.JobId;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -26,6 +26,7 @@ import org.trixel.simulation.world.World;
  */
 public final class LateRecords {
     private static final int JOBS_IN_A_CROWD = 25;
+    private static final Duration TO_ARRIVE = Duration.ofMillis(200);
 
     private final World world;
     private final Cluster cluster;
@@ -104,31 +105,30 @@ public final class LateRecords {
     /** The client has heard of one snapshot, and the next node must not give it the rest of another. */
     private void loseTheRecord() {
         var _ = cluster.log().holdBack(Command.KindCase.CONFIRM);
-        AtomicBoolean hasStruck = new AtomicBoolean();
         Runnable commit = cluster.log().holdBack(Command.KindCase.COMMIT);
         long snapshot = cluster.log().view().version();
-        Host director = Host.current();
-        Runnable untap = cluster.sockets().tap((from, _, _, message) -> {
-            if (message instanceof ResultFrame frame && frame.hasBlock() && !hasStruck.getAndSet(true)) {
-                director.after(Duration.ZERO, () -> {
-                    var _ = cluster.machineOf(from).orElseThrow().stop(/* losesPower= */ true);
-                    cluster.log().stopHolding(Command.KindCase.CONFIRM);
-                    commit.run();
-                });
+        CompletableFuture<Host> home = new CompletableFuture<>();
+        var _ = cluster.sockets().tap((from, _, _, message) -> {
+            if (message instanceof ResultFrame frame && frame.hasLayout()) {
+                home.complete(from);
             }
         });
         try (TaskGroup both = new TaskGroup(2)) {
             both.start(this::ingest);
             while (!cluster.log().hasHeldBack(Command.KindCase.COMMIT)) {
-                InterruptibleWaits.sleep(Duration.ofMillis(100));
+                InterruptibleWaits.sleep(TO_ARRIVE);
             }
-            run();
-            if (!hasStruck.getAndSet(true)) {
-                commit.run();
-            }
+            // So that no block follows the layout.
+            List<Runnable> thaws = cluster.machines().stream().map(machine -> machine.disk().hang()).toList();
+            both.start(this::run);
+            Machine lost = cluster.machineOf(InterruptibleWaits.join(home)).orElseThrow();
+            commit.run();
+            InterruptibleWaits.sleep(TO_ARRIVE);
+            var _ = lost.stop(/* losesPower= */ true);
+            cluster.log().stopHolding(Command.KindCase.CONFIRM);
+            thaws.forEach(Runnable::run);
             both.awaitAll();
         }
-        untap.run();
         recordOfLastJob().ifPresent(record -> {
             world.check(record.getSnapshot() == snapshot, "The job went on from another snapshot");
             world.count("job resumed without a record");
