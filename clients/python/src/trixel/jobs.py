@@ -2,11 +2,14 @@
 
 import json
 import os
+import sys
+import traceback
 import warnings
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from itertools import takewhile
 from pathlib import Path
-from typing import Any, Final, Literal
+from typing import Any, Final, Literal, TypeAlias
 
 import xarray as xr
 
@@ -15,10 +18,10 @@ from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import CoverageWarning, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler
-from trixel.query.as_in_xarray import Finish, finish_of
+from trixel.query.as_in_xarray import finish_of
 from trixel.query.model import Query
 from trixel.query.regions import Regions
-from trixel.query.written import WrittenJob, features_of, groups_of
+from trixel.query.written import ParsedJob, features_of, groups_of
 from trixel.result.assembly import Assembly, MemoryTable, is_sparse
 from trixel.result.files import result_file
 from trixel.result.labels import labelled
@@ -29,6 +32,9 @@ from trixel.rpc.save import Save
 from trixel.v1.common_pb2 import Empty
 from trixel.v1.job_pb2 import Confirmation, Explanation, JobList, JobRequest, JobStatus, ListJobsRequest, SubmitRequest
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
+
+# What a result needs, to be as xarray's would.
+Finish: TypeAlias = Callable[[xr.Dataset], xr.Dataset]
 
 MAX_BYTES = 2**30
 _STATES: Final = ("running", "done", "failed", "cancelled")
@@ -64,7 +70,7 @@ class _Result:
 
     def _labelled(self, result: xr.Dataset, job_id: str) -> xr.Dataset:
         result = labelled(result, job_id, self._regions, Catalog(self._federation))
-        return self._finish.applied(result) if self._finish else result
+        return self._finish(result) if self._finish else result
 
     def _into(self, assembly: Assembly) -> dict[str, Any]:
         with closing(ProgressBar()) as bar:
@@ -78,10 +84,11 @@ class _Result:
         assembly.finish()
         return download.report()
 
-    def in_memory(self, max_bytes: int) -> xr.Dataset:
+    def in_memory(self, max_bytes: int, *, warns: bool = True) -> xr.Dataset:
         with Assembly(table := MemoryTable(max_bytes)) as assembly:
             report = self._into(assembly)
-        _warn(report)
+        if warns:
+            _warn(report)
         return self._labelled(table.header.decoded(table.values), report["job"])
 
     def in_file(self, path: str | os.PathLike[str]) -> Path:
@@ -92,8 +99,10 @@ class _Result:
 
 
 def _warn(report: dict[str, Any]) -> None:
+    callers = (frame.f_globals.get("__package__") or "" for frame, _ in traceback.walk_stack(sys._getframe()))
+    level = 1 + sum(1 for _ in takewhile(lambda package: package.partition(".")[0] == "trixel", callers))
     for message in report["warnings"]:
-        warnings.warn(message, CoverageWarning, stacklevel=5)
+        warnings.warn(message, CoverageWarning, stacklevel=level)
 
 
 class Job:
@@ -185,16 +194,18 @@ def _texts(job: dict[str, Any]) -> tuple[str, str]:
 class Submission:
     """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
 
-    def __init__(self, catalog: Catalog, query: Query, saved_as: str | None = None) -> None:
+    def __init__(
+        self, catalog: Catalog, query: Query, saved_as: str | None = None, *, finish: Finish | None = None
+    ) -> None:
         saved = saves.SavedCoverage(catalog, saved_as, query) if saved_as else None
         coverage = saved or PinnedCoverage(catalog)
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)
         self.job: dict[str, Any] = compiled | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
-        self._finish = None if saved else finish_of(query, coverage)
+        self._finish = finish or (None if saved else finish_of(query, coverage).applied)
         self._request = coverage.catalog.submission(generations)
         if (
-            isinstance(job := query.frame, WrittenJob)
+            isinstance(job := query.frame, ParsedJob)
             and query.entries == compiler.entries_of(job)
             and len(job.files) < 2
             and catalog.may_reuse
@@ -209,7 +220,7 @@ class Submission:
     def _regions(self) -> Regions | None:
         if isinstance(own := self.job.get("group"), dict) and "regions" in own:
             return features_of([own])
-        is_written = isinstance(self._query.frame, WrittenJob)
+        is_written = isinstance(self._query.frame, ParsedJob)
         has_some = not is_written or any("regions" in group for group in groups_of(self.job))
         return level.regions if has_some and (level := self._query.levels().get("region")) else None
 
@@ -226,9 +237,9 @@ class Submission:
             "refusal": plan.refusal or None,
         }
 
-    def compute(self, max_bytes: int) -> xr.Dataset:
+    def compute(self, max_bytes: int, *, warns: bool = True) -> xr.Dataset:
         self._request.max_result_bytes = int(min(max_bytes, 2**62))
-        return _Result(self._federation, self._request, self._regions, self._finish).in_memory(max_bytes)
+        return _Result(self._federation, self._request, self._regions, self._finish).in_memory(max_bytes, warns=warns)
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         return _Result(self._federation, self._request, self._regions).in_file(path)

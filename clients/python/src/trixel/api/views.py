@@ -12,9 +12,9 @@ from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.query import as_in_xarray, limits
 from trixel.query.area import MICRO
-from trixel.query.expression import Expression, Variable, all_levels
+from trixel.query.expression import Expression, all_levels
 from trixel.query.formulas import Formulas, plain
-from trixel.query.frames import Cells, Degrees, Reduction, Shape, Source, Stored, Trixels
+from trixel.query.frames import Cells, Degrees, Reduction, Shape, Source, Stored, Trixels, Variable
 from trixel.query.model import Query
 from trixel.query.selection import labels_of
 
@@ -27,12 +27,15 @@ class Summary(NamedTuple):
     sections: dict[str, dict[str, str]]
 
 
-def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
-    levels = as_in_xarray.levels_of(query, PinnedCoverage(catalog))
-    found: dict[str, Any] = {
-        name: labels_of(level) if level.regions else level.meaning.coordinate(name, level.values)
-        for name, level in levels.items()
+def level_coordinates(catalog: Catalog, query: Query) -> dict[str, xr.Variable]:
+    return {
+        name: xr.Variable(name, labels_of(level)) if level.regions else level.meaning.coordinate(name, level.values)
+        for name, level in as_in_xarray.levels_of(query, PinnedCoverage(catalog)).items()
     }
+
+
+def coordinates(catalog: Catalog, query: Query) -> xr.Coordinates:
+    found: dict[str, Any] = dict(level_coordinates(catalog, query))
     if "trixel" in query.dimensions():
         return xr.Coordinates(found)
     cells, shape = query.on_cells()[0], query.shape
@@ -96,7 +99,7 @@ def summary(kind: str, catalog: Catalog, query: Query) -> Summary:
     attributes = variable_attributes(catalog, query)
     sections = {
         "Variables": {
-            name: _described(attributes[name]) or formulas.write(entry) for name, entry in query.entries.items()
+            name: described(attributes[name]) or formulas.write(entry) for name, entry in query.entries.items()
         },
         "Selection": _selection(cells) if cells else {},
         "Groups": _groups(frame) if isinstance(frame, Reduction) else {},
@@ -137,7 +140,7 @@ def _variable_name(_: Source, content: str | Expression) -> str:
     return content if isinstance(content, str) else "value"
 
 
-def _described(attributes: dict[str, Any]) -> str:
+def described(attributes: dict[str, Any]) -> str:
     codes = np.atleast_1d(attributes.get("flag_values", attributes.get("flag_masks", []))).tolist()
     meanings = str(attributes.get("flag_meanings", "")).split()
     flags = [f"{code} = {meaning}" for code, meaning in zip(codes, meanings, strict=False)] or meanings
