@@ -16,6 +16,7 @@ import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
+import org.trixel.simulation.oracle.Partners;
 import org.trixel.simulation.oracle.Question;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
@@ -35,6 +36,7 @@ public final class LateRecords {
 
     private LateRecords(Host director, Path folder) {
         world = director.world();
+        world.keepResultsSmall();
         cluster = new Cluster(director, folder);
         users = Users.of(cluster, new Requests(cluster));
         users.recordLater();
@@ -119,7 +121,9 @@ public final class LateRecords {
                 InterruptibleWaits.sleep(TO_ARRIVE);
             }
             // So that no block follows the layout.
-            List<Runnable> thaws = cluster.machines().stream().map(machine -> machine.disk().hang()).toList();
+            List<Runnable> thaws = cluster.machines().stream()
+                    .map(machine -> machine.disk().hang())
+                    .toList();
             both.start(this::run);
             Machine lost = cluster.machineOf(InterruptibleWaits.join(home)).orElseThrow();
             commit.run();
@@ -140,7 +144,8 @@ public final class LateRecords {
     }
 
     private void run() {
-        users.runAtNewest(Question.draw(world.dice()));
+        // A refusal is for the log to make, so this job must need no halo.
+        users.runAtNewest(new Question(Archive.RAIN, Partners.CELL, false, false, false, false, false));
     }
 
     private void ingest() {

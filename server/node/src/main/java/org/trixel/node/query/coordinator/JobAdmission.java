@@ -155,9 +155,12 @@ public final class JobAdmission {
         }
     }
 
+    /** The nodes that serve stripes look the job up by its id, and so need its record. */
     private boolean isSmall(JobPlanner.Checked job) {
+        JobPlan plan = plans.of(job);
         return JobPlan.isSentWhole(job.record())
-                && ChunkStreams.shareOf(plans.of(job)).isSmall();
+                && ChunkStreams.shareOf(plan).isSmall()
+                && !ResultPath.gainsFor(plan.estimate(), /* siteCores= */ 1).hasStripes();
     }
 
     /** A client may have written a dataset's box and levels into the job, which would read only a part of another. */
