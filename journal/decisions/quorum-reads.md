@@ -64,11 +64,21 @@ and with all before it. Nothing has led away since. So in either case every comm
 | test | planted bugs that it catches |
 |---|---|
 | `QuorumModelTest`: 3,000 histories of a model of Raft with five nodes | A voter reports only what is committed; an unproven disk answers; a voter answers for any seats; or half way through a change, which is the first argument's flaw; an equal term settles. They are part of the test. |
-| `QuorumReadsTest`, `SeatChangesTest.noQuorumReadSucceedsHalfWay`: real voters | PLANTED_REAL |
-| The simulation's `LateRecords`, which runs the real rounds over logs that are always whole | PLANTED_SIM |
+| `QuorumReadsTest`, `SeatChangesTest.noQuorumReadSucceedsHalfWay`: real voters | None was planted. |
+| The simulation's `LateRecords`, which runs the real rounds over logs that are always whole | A job joins a round that was already sent: one of three scripted schedules. A client resumes without its snapshot: a wrong answer in both that were tried. |
 
-Not tested: the guard against another history (Q13) on real restored voters, and anything under load with faults on real processes.
+The simulation also showed that a result with stripes needs its record, and so a leader. Such a job is now written first.
+
+Not tested: the guard against another history (Q13) on real restored voters, the Python client's resumption, and answers under load with faults on real processes.
 
 ## 5. Measured
 
-MEASURED
+Three sites of one node, 40, 80 and 120 ms apart, on a busy machine, took 20 tiny jobs a second for 8 s. The two ways took turns on the same young nodes. No job failed, and their values were not compared.
+
+| p50; p99, ms | written first | by a quorum read |
+|---|---|---|
+| Three rounds | 256; 395, 263; 676, 217; 374 | 136; 722, 99; 162, 76; 136 |
+| Beside 5 commits a second, one round | 205; 359 | 82; 169 |
+| The leader is killed, one run each | 326; 8,176 | 143; 210 |
+
+The last row killed another node in each run, and the written one came just after a restart, so it overstates the gain: earlier runs had about 2 s there. Fifteen voters, and a relay for a large site, have not been timed.
