@@ -17,12 +17,15 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Cutting short periods into bands first](decisions/bands-first.md)
 - [Maps of each cell, in bands of whole patches](decisions/bands-of-patches.md)
 - [The catalog: Ratis for the order, a replica of our own for the state](decisions/catalog.md)
+- [Cells on demand: holders pick, and the coordinator sends a dense slab](decisions/cells-on-demand.md)
 - [Are the tests that changed since 2bea3ba5 as strict?](decisions/changed-tests-since-2bea3ba5.md)
 - [Are the tests that changed since a0abe263 as strict as before?](decisions/changed-tests-since-a0abe263.md)
 - [Are the tests that changed since ea11b948 as strict?](decisions/changed-tests-since-ea11b948.md)
 - [Checking the promises under faults](decisions/chaos.md)
+- [Cheaper calls and tiles, and early work that survives a commit](decisions/cheap-calls.md)
 - [One mechanism for a client's failover](decisions/client-failover.md)
 - [Collection, and dropping datasets](decisions/collection.md)
+- [Combiners for a long job of one chunk](decisions/combiners.md)
 - [Compaction](decisions/compaction.md)
 - [Where copies go, and how many must exist before an acknowledgement](decisions/copy-rule.md)
 - [Counting copies at the acknowledgement](decisions/counting-at-the-acknowledgement.md)
@@ -43,6 +46,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A corrected reading does not join the former one](decisions/former-readings.md)
 - [Empty disks that found again, and a node with nobody to ask](decisions/founding.md)
 - [Six gateways at each other site](decisions/gateways.md)
+- [From a scan's totals to a client's values](decisions/groups-and-packing.md)
 - [Limits on halos, and cancelling a widening](decisions/halo-limits.md)
 - [Stored halos against exchanged ones](decisions/halos.md)
 - [Two checks of the simulation, made strict again](decisions/healing-and-census-checks.md)
@@ -60,6 +64,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Founding a federation of 1,000 nodes](decisions/large-founding.md)
 - [A write that was given up on overwrites nothing newer](decisions/late-writes.md)
 - [The launcher: building on demand, and starting in a second](decisions/launcher.md)
+- [The lazy array: a graph of numpy's steps under xarray's own classes](decisions/lazy-array.md)
 - [A second opinion on a silent leader](decisions/leader-failover.md)
 - [A lease on the right to restricted data](decisions/leases-on-rights.md)
 - [Who gets a full link](decisions/link-priority.md)
@@ -68,6 +73,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A federation on one machine](decisions/local-cluster.md)
 - [Steps with long bounds are kept once for each trixel](decisions/long-bounds.md)
 - [Long tiles: where to start from](decisions/long-tiles-track.md)
+- [Long tiles: three sizes, and joins between them](decisions/long-tiles.md)
 - [A node that has lost a route](decisions/lost-routes.md)
 - [Taking memory back from scans](decisions/memory-preemption.md)
 - [One loop for the merger](decisions/merge-attempts.md)
@@ -105,6 +111,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Reusing the work of earlier jobs](decisions/reuse.md)
 - [Rims, strips and bytes: stencils again](decisions/rims-and-strips.md)
 - [The row engine and piece format 5: where to start from](decisions/row-engine-track.md)
+- [The row engine](decisions/row-engine.md)
 - [One loop for a run of steps](decisions/run-loops.md)
 - [Scanning a run of steps at a time](decisions/run-scan.md)
 - [Saving a result as a dataset](decisions/saved-results.md)
@@ -117,6 +124,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Keeping a regions file once](decisions/shared-regions.md)
 - [Removals are signed by the authority](decisions/signed-removals.md)
 - [Simulating the real code](decisions/simulation.md)
+- [One table of health for each site](decisions/site-health.md)
 - [Skew on 180 and 1,000 nodes](decisions/skew-at-scale.md)
 - [What a cell costs between the file and its piece](decisions/slab-coding.md)
 - [Small jobs beside large ones, at ten years](decisions/small-jobs-at-ten-years.md)
@@ -127,6 +135,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [One stored reading for each dataset](decisions/stored-readings.md)
 - [What stored data costs a node later](decisions/stored-state.md)
 - [Who cuts an ingest: the client or a node](decisions/streaming-ingest.md)
+- [Strips: piece format 5, and rows from frames](decisions/strips.md)
 - [Jobs that would sum running totals](decisions/sums-of-running-totals.md)
 - [Making swath jobs cheaper](decisions/swath-speed.md)
 - [Removing pieces, and full disks](decisions/sweeping.md)
@@ -679,6 +688,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [Bounds in space, and the day that noleap lacks](bugs/bounds-and-noleap.md)
 - [A busy piece index was taken for a failed one](bugs/busy-index-taken-for-failed.md)
 - [Four corners in which the catalog needed an operator](bugs/catalog-corners.md)
+- [A check of the redesigns](bugs/check-of-the-redesigns.md)
 - [The console's pointer on a skewed grid, and the cell at a pole](bugs/console-pointer-and-pole.md)
 - [A deaf site held up elections](bugs/deaf-voters.md)
 - [What used up a drain's two seconds](bugs/drain-timeout.md)
@@ -686,6 +696,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [Sound NetCDF-4 files that were called damaged](bugs/hdf5-attributes.md)
 - [K9: a failed first save left a dataset that answered with no cells](bugs/k9-failed-first-save.md)
 - [Leads on recovery that led to no fix](bugs/leads-on-recovery.md)
+- [An attempt to break long tiles](bugs/long-tiles-attempt.md)
 - [Marks, repeats and the edges of maps](bugs/marks-repeats-and-map-edges.md)
 - [Values, units and positions that were misread](bugs/meanings.md)
 - [Old versions forgot the job that saved them](bugs/old-versions-forgot-their-saves.md)
@@ -709,6 +720,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [A second reading of backups, restores, summaries and bulk ingests](bugs/second-reading.md)
 - [Two lapses of determinism in the simulation](bugs/simulation-determinism.md)
 - [Slow starts and slow lanes (K2, K5, K14)](bugs/slow-starts-and-slow-lanes.md)
+- [Voters with slow disks elected no leader](bugs/slow-votes.md)
 - [The test of rot in a backup's pieces failed now and then](bugs/spare-copies-race.md)
 - [An attempt to read a stale or partial snapshot](bugs/stale-snapshot-attempt.md)
 - [A crowded machine cut the training run short](bugs/training-run-cut-short.md)
