@@ -29,3 +29,30 @@ An independent check read the changes to existing tests up to bd213f34. It colle
 | Pieces of format 3 | `Format3Writer` makes them, and must give the stored samples' bytes. Derived pieces are compared by their cells, since they are now of format 4. |
 | `JobGateTest`, `LogFilesTest`, `WitnessesTest`, `Samples`, `FakeLeader` | They follow new signatures and rules, with the same assertions and more cases. |
 | Corrected answers | The two projections that were refused are compared with pyproj in `test_map_edges.py`. Random chains compare with xarray's default sum. Julian epochs, marks and repeated cells have new cases, and the comparison's tolerances are unchanged. |
+
+## From bec10f42 to 32035fc1
+
+An independent check read these changes, and ran nothing. No file of `known/` changed, and no assertion of `answers/`. The simulation's changes and the reference's were not judged.
+
+### Weaker
+
+| Change | What is lost | Smallest change that restores it |
+|---|---|---|
+| Wide sums in `test_job_memory.py` | The assertion is the same, but **its steps lie in one bucket, and not in two as it says.** Hours 12 to 35 of 2016 are all before the edge at hour 72. So holders can still finish its groups, and it probably fails. The old job, which now fits, is checked only in a small box. | Use hours 60 to 83, and the time from 3 to 5 January. Check the old job on the whole globe. |
+| The fixture `tile_size`, in `answers/` and `python/` | Unless a module pins `base`, its grids with steps 3 hours or more apart now get long tiles. The same jobs cross fewer edges, and no longer run on the base tiles that older datasets keep. | Let the seed choose between `base` and the node's choice, or run both. |
+| `test_analyses.py` | `dims` are compared as sets, and `coords` after sorting and removing repeats, so a wrong order passes. The HTML check passes on the word "stage". The values' check is stricter: longitudes are no longer relabelled. | Compare `dims` and `coords` in order, but for `lat`. |
+| `test_chains.py` | Slight. Both sides are sorted by latitude, so a result's order there is unchecked. An empty selection must now be empty, but its sizes are not compared. Longitudes are stricter. | Compare the sizes with xarray's. |
+| Refusals that were dropped and not replaced | No named case shows what these give now: `x.lon > 190` and `x.lon.isin([350])` on a grid; `sel(month=slice(12, 2))`; `sel(plev=slice(200, 700))`; a backward slice of time; `resample(time="W")`; a difference of selections with other times; `groupby` minus the means of another grid; `days` minus `hours` without a selection; `sel(k=np.timedelta64(1, "ns"))` on bare numbers. The first two guarded against a wrong answer. | Move each to the list of formulas that must agree with xarray, or raise as it does. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `ready_to_run` in `test_lost_nodes.py` | The same faults and assertions, on the job that meets each fault. Its answer must equal the one before the fault, and the command's is checked against the reference before and after. The new wait for a suspect restores the state that the slower job used to leave. |
+| `LocalPiecesTest` | The same assertions, with format 127 for the next one. Both are unknown. |
+| Five timed tests at once, for four | Stricter, since each has less of the machine. The new `sync` removes only the builds' writes, which were no part of any workload. [The fault that slow syncs showed](../bugs/slow-votes.md) was fixed, and has a test. |
+| `tile_size` elsewhere, and five modules that pin `base` | They run on the tiles that they had. So no fault test runs on long tiles: only the simulation does, and chaos if asked. |
+| The other refusals dropped from `test_arrays.py` | Unreduced values, `x - x.mean()`, slices with a step and `tanh` now work, and are compared with xarray. Grids that share no label, and two snapshots, are still refused. |
+| `stored_bytes` and `file_bytes` match anything | They are new, and `test_tile_sizes.py` checks them for a file. All earlier fields must still be equal. |
+| A dropped dataset's handle in `test_labels.py` | It is refused at `compute`, and no longer tested at `coords`. Either of two messages names the cause. |
+| `test_blocks.py`, `test_gallery.py`, `noleap` in `test_as_in_xarray.py` | Stricter: a further packing, and labels that must be xarray's own. |

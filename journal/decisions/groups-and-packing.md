@@ -1,6 +1,6 @@
 # From a scan's totals to a client's values
 
-This is lane A of [the row engine's track](row-engine-track.md): group states, the merge, and the packing of results.
+This is a part of [the row engine's track](row-engine-track.md): group states, the merge, and the packing of results.
 
 ## The problem
 

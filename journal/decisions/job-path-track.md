@@ -21,7 +21,7 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 |---|---|---|
 | 1 x 8; 40 | With the table of health | `slow` over `mix`: 1,007 over 1,166 million cells a second and core, or **0.86**. At best it is 0.90. The node was found in 2 s, and no other was. There was no control, and the 0.38 above is of 3 x 8. |
 | 3 x 5, warm; 35 to 70 | The timer and the first skipped tally | Of about 80 jobs each, the worst took 0.29 s in `light` and 0.30 s in `restarted`. In `frozen` one took 2.1 s, and the next 0.33. |
-| 3 x 5, cold, with no cache for quick starts; 50 | All that is merged of the first owner's | p50 and p99 of about 155 jobs: `frozen` 0.31 and 0.73 s, `restarted` 0.31 and 2.4, `leaderless` 0.31 and 2.1. `light` was still compiling, at 0.38 and 4.3, so this run has no baseline. |
+| 3 x 5, cold, with no cache for quick starts; 50 | All that is merged of health, attempts and restarts | p50 and p99 of about 155 jobs: `frozen` 0.31 and 0.73 s, `restarted` 0.31 and 2.4, `leaderless` 0.31 and 2.1. `light` was still compiling, at 0.38 and 4.3, so this run has no baseline. |
 
 - In both runs, one job of `frozen` took over 2 s with no retried task. That is probably the client whose own node froze.
 - The slow jobs of that `restarted` all began 17 to 22 s in, probably as the node came back. A node with under 256 MiB does not warm up, and so never says that it is slow, and one ping clears it while it is still joining.
@@ -56,9 +56,9 @@ The model explains half of the loss on 492 machines. Time a fixed loop on every 
 
 ## The next parts
 
-The two owners share no file within a step. Anything that changes a message's meaning goes behind a format, and nodes of the release before must work beside it.
+The two lists share no file within a step. Anything that changes a message's meaning goes behind a format, and nodes of the release before must work beside it.
 
-### First owner: health, attempts and restarts
+### Health, attempts and restarts
 
 | step | files | done when |
 |---|---|---|
@@ -69,15 +69,15 @@ The two owners share no file within a step. Anything that changes a message's me
 | 5. When all are cold, large jobs wait. It was not begun: only machines with one real core show the compilers competing with scans. | `JobQueue`, `WarmUp` | The second minute after a restart of 180 machines gives 2 s. |
 | 6. A client hedges a small job whose node is quiet. | `NodeTry`, `failover.py` | No job of `frozen` takes 2 s. |
 
-### Second owner: snapshots, cheap calls and hot work
+### Snapshots, cheap calls and hot work
 
 | step | files | done when |
 |---|---|---|
-| 1. Have the quorum reads attacked. `TRIXEL_RECORD_LATER=1` turns them on in every client, so the fault tests and `bench tail` can run with them. | `server/catalog`'s `peer` and `raft`, `JobAdmission`, both clients | `leaderless` gives 0.5 s on 3 x 8, and the fault tests of promise 2 pass. |
+| 1. Check the quorum reads independently. In their commit, `TRIXEL_RECORD_LATER=1` turns them on in every client, so the fault tests and `bench tail` can run with them. | `server/catalog`'s `peer` and `raft`, `JobAdmission`, both clients | `leaderless` gives 0.5 s on 3 x 8, and the fault tests of promise 2 pass. |
 | 2. Make them the default, by showing a job's id only once it is recorded. | both clients' reports | No promise has an exception. |
 | 3. Time a call and a tile on a quiet machine. Then try one lasting stream between two nodes, and a scanner that outlives its call. | `ScanService`, `NodeConnection` | 0.2 and 0.1 ms, and the tests of fairness pass unchanged. |
 | 4. Cheaper loading of cold pieces, which [costs nearly as much as the scan](../measurements/where-the-time-goes.md). | `ReadPlan`, `SegmentMapping` | Near the 0.15 s of direct reads. |
-| 5. Disposable copies of hot leaves, against splits by measured cost. Build both. This has the least evidence. | `HotTiles`, `SitePieces`, `HeavyPartners`; dealing by cost waits for the first owner's step 5 | `bench skew` gives 1.5. |
+| 5. Disposable copies of hot leaves, against splits by measured cost. Build both. This has the least evidence. | `HotTiles`, `SitePieces`, `HeavyPartners`; dealing by cost waits for step 5 of the list above | `bench skew` gives 1.5. |
 
 ## Traps
 

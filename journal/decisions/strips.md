@@ -2,9 +2,8 @@
 
 The row engine needs a source of rows for every piece, and smooth fields need fewer bytes. [The track's page](row-engine-track.md) drafted a block for every kind of field.
 What was built is smaller. Format 5 has one new kind of block, *strips*, which holds a smooth field as errors from the row above. Rain, masks, float64 and points keep their frames.
-`docs/storage-format.md` has the bytes.
 
-**Strips are written only with `-Dtrixel.strips=true`.** They meet the target for bytes. They miss the one for the writer's speed, and no job is quicker for them yet.
+**Strips are in git history only,** in commit aaf3c8ae, whose `docs/storage-format.md` has the bytes. There they are written only with `-Dtrixel.strips=true`. They meet the target for bytes. They miss the one for the writer's speed, and no job is quicker for them yet.
 
 ## How it was measured
 
