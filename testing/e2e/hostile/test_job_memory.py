@@ -21,7 +21,7 @@ from harness.costly import (
 )
 from harness.files import Stored, write_grid
 
-TWO_DAYS = ["2016-01-01", "2016-01-03"]
+TWO_DAYS = ["2016-01-03", "2016-01-05"]
 
 
 @pytest.fixture(scope="module")
@@ -83,7 +83,7 @@ def test_many_aggregates_of_many_regions_are_refused(mirror):
 def test_sums_that_span_all_of_float64_are_refused(mirror, seed):
     """The steps lie in two buckets. A holder would finish a group that lies in one, and so keep no sums for it."""
     values = np.random.default_rng(seed).gamma(1, 2, (24, 180, 360)).astype(np.float32)
-    grid = np.arange(-89.5, 90), np.arange(-179.5, 180), np.arange(12, 36)
+    grid = np.arange(-89.5, 90), np.arange(-179.5, 180), np.arange(60, 84)
     mirror.load("later", write_grid(mirror.folder / "later.nc", *grid, {"v": values}))
     wide = "if(rain.v > 2, 1e300, if(rain.v > 1, 1, 1e-300)) * rain.v"
     job = RAIN | {"group": {"degrees": 1}, "compute": {f"s{i}": f"sum({wide} * {i + 1})" for i in range(12)}}
