@@ -17,8 +17,9 @@ import org.trixel.model.dataset.RectilinearGrid;
  * that a patch finds the groups whose last cell it has. Immutable.
  */
 public record GroupExtents(Axis rows, Axis columns, int groupsInARow) {
+    /** Soft, since the cache drops the values of ended jobs only when it is next used. */
     private static final LoadingCache<Job, Optional<GroupExtents>> OF_JOBS =
-            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(GroupExtents::find));
+            CacheBuilder.newBuilder().weakKeys().softValues().build(CacheLoader.from(GroupExtents::find));
 
     /** The rows of groups that have any cell, in the order of their last rows of the grid. Likewise for columns. */
     public static final class Axis {
