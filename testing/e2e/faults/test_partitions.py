@@ -139,9 +139,9 @@ def test_the_byte_counters_agree_with_the_links(federation):
     cluster = federation.cluster
     here, there, _ = cluster.sites()
     # Results cross compressed, so only noise makes a large one.
-    load(cluster, "noise", write_globe(federation.folder / "noise.nc", 0.5, range(14), np.float64))
+    load(cluster, "noise", write_globe(federation.folder / "noise.nc", 0.5, range(16), np.float64))
     compute = {"a": "max(noise.v)", "b": "max(sqrt(noise.v))"}
-    job = total_of("noise", "2016-01-01T14:00") | {"group": {"degrees": 0.5, "time": "hour"}, "compute": compute}
+    job = total_of("noise", "2016-01-01T16:00") | {"group": {"degrees": 0.5, "time": "hour"}, "compute": compute}
     submitted = cluster.json("submit", federation.write(job), site=there)
 
     def on_links():
