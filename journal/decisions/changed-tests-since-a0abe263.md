@@ -56,3 +56,8 @@ An independent check read these changes, and ran nothing. No file of `known/` ch
 | `stored_bytes` and `file_bytes` match anything | They are new, and `test_tile_sizes.py` checks them for a file. All earlier fields must still be equal. |
 | A dropped dataset's handle in `test_labels.py` | It is refused at `compute`, and no longer tested at `coords`. Either of two messages names the cause. |
 | `test_blocks.py`, `test_gallery.py`, `noleap` in `test_as_in_xarray.py` | Stricter: a further packing, and labels that must be xarray's own. |
+
+### Changed after that check
+
+- The wide sums now use hours 60 to 83, as it advised, and are refused. The old job is still compared with the reference only in a small box.
+- `test_the_byte_counters_agree_with_the_links` has 16 steps for 14, and the same bounds. Tighter packing had brought its result to 48.6 MB, under the 49.8 that it needs for heartbeats to stay within 5%.
