@@ -61,3 +61,6 @@ An independent check read these changes, and ran nothing. No file of `known/` ch
 
 - The wide sums now use hours 60 to 83, as it advised, and are refused. The old job is still compared with the reference only in a small box.
 - `test_the_byte_counters_agree_with_the_links` has 16 steps for 14, and the same bounds. Tighter packing had brought its result to 48.6 MB, under the 49.8 that it needs for heartbeats to stay within 5%.
+- `test_zarr_over_http.py` pins base tiles, which it had before. With long tiles its values were right, but one day's map took four chunks for one, since the chunks of a long bucket are cut in space.
+
+A second independent check found the first two as strict as before. Nobody else has judged the third.

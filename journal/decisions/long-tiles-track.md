@@ -93,3 +93,5 @@ Swaths, and hourly or unknown steps, keep the base. So all coarse daily and 6-ho
 6. **Pages of small pieces** take 16 KiB each in the cache on disk, and `SitePieces.doubt` still clears all of it.
 7. **Summaries** of a whole tile are lost with any change in its 64 or 1,024 days. Those of single days are not.
 8. **Tests.** `TRIXEL_CHAOS_TILES` mixes sizes in a chaos run, which the suite does not do. No schedule aims at compaction between two reads of pages, or at a node that misses `upgrade finalize` and then sweeps.
+
+One cost is open: a result's chunks span a whole long bucket and are cut in space, so reading one day of it over Zarr computes up to 64 days.

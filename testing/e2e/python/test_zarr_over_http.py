@@ -17,6 +17,8 @@ from harness.cluster import concurrently, eventually
 from harness.notebook_data import BASINS, LATITUDE, LONGITUDE, grid
 from harness.web import Metrics, request, status
 
+# A test counts the chunks that one day needs. Those of long tiles are cut in space.
+TILE_SIZE = "base"
 RAIN = {
     "from": "rain",
     "join": {"cloud": {"match": "cell", "within": "30m"}},
