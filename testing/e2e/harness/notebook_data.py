@@ -61,7 +61,9 @@ def load(cluster, folder, data):
 
     for name, dataset in data.items():
         dataset.to_netcdf(folder / f"{name}.nc")
-    concurrently(load_one, data)
+    # First, so that the version before the newest has rain.
+    concurrently(load_one, data.keys() & {"rain"})
+    concurrently(load_one, data.keys() - {"rain"})
 
 
 def box(south, north, west, east, **properties):
