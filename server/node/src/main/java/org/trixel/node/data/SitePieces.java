@@ -9,14 +9,14 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,7 +40,6 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
-import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.JobFrame;
@@ -61,10 +60,12 @@ public final class SitePieces {
     private static final int HEAPS_ON_DISK = 2;
 
     private static final int FREE_DISK_SHARE = 16;
-    private static final int FETCH_STRIPES = 64;
     private static final int BYTES_A_CACHED_PAGE = 200;
     private static final int MAX_STARTS_AT_ONCE = 32;
     private static final int MAX_PAGES_OF_A_START = 4;
+
+    /** Far longer than a call takes on a starved machine. A frozen source is given up sooner, as in any call. */
+    private static final Duration GRACE_OF_A_FETCH = Duration.ofSeconds(20);
 
     /** Holders build compacted pieces themselves, so two copies of a key need not have the same bytes. */
     private record Copy(PieceKey key, int length, long headHash) {}
@@ -85,7 +86,7 @@ public final class SitePieces {
     private final PageFile<Page> pagesOnDisk;
 
     /** The chunks of a job want the same pages at the same moment, and only the first should fetch them. */
-    private final Striped<Semaphore> fetching = Striped.semaphore(FETCH_STRIPES, 1);
+    private final SingleFlight<PieceKey> fetching = new SingleFlight<>(GRACE_OF_A_FETCH);
 
     private final Cache<PieceKey, Copy> copies;
 
@@ -112,12 +113,17 @@ public final class SitePieces {
     public PieceBytes open(StoredBatch batch, Tile tile, JobTrafficCounter traffic) {
         PieceKey key = new PieceKey(batch.id(), tile);
         Copy known = copies.getIfPresent(key);
-        Copy copy = known != null ? known : copyOf(key, ask(batch, key, List.of(0), _ -> true, traffic));
+        Copy copy = known != null ? known : fetching.inTurn(key, () -> fetchStart(batch, key, traffic));
         return new PagedBytes(
                 copy.length(),
-                number -> pages.asMap().containsKey(new Page(copy, number)) || pagesOnDisk.has(new Page(copy, number)),
+                number -> isCached(new Page(copy, number)),
                 number -> cached(new Page(copy, number)),
-                numbers -> fetch(batch, copy, numbers, traffic));
+                numbers -> fetching.inTurn(key, () -> fetch(batch, copy, numbers, traffic)));
+    }
+
+    private Copy fetchStart(StoredBatch batch, PieceKey key, JobTrafficCounter traffic) {
+        Copy known = copies.getIfPresent(key);
+        return known != null ? known : copyOf(key, ask(batch, key, List.of(0), _ -> true, traffic));
     }
 
     /** Fetches the starts of those that are not known here, many to a call. A failure is left for {@link #open} to meet. */
@@ -133,30 +139,43 @@ public final class SitePieces {
         unknown.forEach(each -> sources(each.batch(), each.tile()).stream()
                 .findFirst()
                 .ifPresent(source -> bySource.put(source, each.key())));
-        TaskGroup.forEach(List.copyOf(bySource.keySet()), source -> fetchStarts(source, bySource.get(source), traffic));
+        TaskGroup.forEach(List.copyOf(bySource.keySet()), source -> {
+            AtomicBoolean answers = new AtomicBoolean(true);
+            for (List<PieceKey> some : Lists.partition(bySource.get(source), MAX_STARTS_AT_ONCE)) {
+                if (answers.get()) {
+                    fetching.forIdle(some, idle -> answers.set(fetchStarts(source, idle, traffic)));
+                }
+            }
+        });
     }
 
-    private void fetchStarts(Member source, List<PieceKey> keys, JobTrafficCounter traffic) {
-        for (List<PieceKey> some : Lists.partition(keys, MAX_STARTS_AT_ONCE)) {
-            PagesRequest request = PagesRequest.newBuilder()
-                    .setJob(traffic.job())
-                    .addAllStarts(Lists.transform(some, ModelWire::encode))
-                    .build();
-            Optional<PiecePages> reply = ask(source, request, traffic);
-            if (reply.isEmpty()) {
-                return;
-            }
-            Streams.forEachPair(some.stream(), reply.get().getStartsList().stream(), (key, start) -> {
-                if (start.getPagesCount() > 0) {
-                    keep(key, IntStream.range(0, start.getPagesCount()).boxed().toList(), start);
-                }
-            });
+    /** Returns false if the source did not answer. */
+    private boolean fetchStarts(Member source, List<PieceKey> keys, JobTrafficCounter traffic) {
+        List<PieceKey> unknown =
+                keys.stream().filter(key -> copies.getIfPresent(key) == null).toList();
+        if (unknown.isEmpty()) {
+            return true;
         }
+        PagesRequest request = PagesRequest.newBuilder()
+                .setJob(traffic.job())
+                .addAllStarts(Lists.transform(unknown, ModelWire::encode))
+                .build();
+        Optional<PiecePages> reply = ask(source, request, traffic);
+        reply.ifPresent(found -> Streams.forEachPair(unknown.stream(), found.getStartsList().stream(), (key, start) -> {
+            if (start.getPagesCount() > 0) {
+                keep(key, IntStream.range(0, start.getPagesCount()).boxed().toList(), start);
+            }
+        }));
+        return reply.isPresent();
     }
 
     /** The tile map by which pieces are found. */
     public TileMap map() {
         return catalog.tileMap();
+    }
+
+    private boolean isCached(Page page) {
+        return pages.asMap().containsKey(page) || pagesOnDisk.has(page);
     }
 
     private Optional<ByteString> cached(Page page) {
@@ -167,17 +186,15 @@ public final class SitePieces {
         });
     }
 
-    /** Returns the first of the pages, and caches all. */
+    /** Returns the first of the pages, and caches all. Any of them may have come while it waited for its turn. */
     private ByteString fetch(StoredBatch batch, Copy copy, List<Integer> numbers, JobTrafficCounter traffic) {
-        Semaphore turn = fetching.get(copy.key());
-        InterruptibleWaits.acquire(turn, 1);
-        try {
-            return cached(new Page(copy, numbers.getFirst()))
-                    .orElseGet(() -> ask(batch, copy.key(), numbers, copy::equals, traffic)
-                            .getPages(0));
-        } finally {
-            turn.release();
-        }
+        int first = numbers.getFirst();
+        return cached(new Page(copy, first)).orElseGet(() -> {
+            List<Integer> lacking = numbers.stream()
+                    .filter(number -> number == first || !isCached(new Page(copy, number)))
+                    .toList();
+            return ask(batch, copy.key(), lacking, copy::equals, traffic).getPages(0);
+        });
     }
 
     /** For a piece that may be corrupt. Has its sources verify it, after which one that has a bad copy withholds and repairs it. */
