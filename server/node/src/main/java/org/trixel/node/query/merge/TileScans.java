@@ -147,7 +147,10 @@ final class TileScans {
                 (holder, tiles, answers) -> ask(holder, withCarries(template, carries, tiles), tiles, answer -> {
                     List<Integer> items = answer.getItemsList();
                     byte[] partial = answer.getContent().toByteArray();
-                    answers.accept(items, () -> use.accept(partial, Lists.transform(items, tiles::get)));
+                    answers.accept(items, () -> {
+                        traffic.countReused(answer.getCellsReused());
+                        use.accept(partial, Lists.transform(items, tiles::get));
+                    });
                 });
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
         return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)

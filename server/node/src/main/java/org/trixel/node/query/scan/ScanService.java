@@ -104,6 +104,9 @@ public final class ScanService {
     /** The tiles of a turn are all in memory together. */
     private static final long BYTES_A_TURN = 2 << 20;
 
+    /** An earlier merger would ignore {@link Answer#getCellsReused}. */
+    private static final int FIRST_FORMAT_WITH_REUSE_IN_ANSWERS = 9;
+
     /** A tile that is ready for a core. */
     private record Loaded(Tile tile, TileInputLoader loader, TileWork work) {}
 
@@ -315,6 +318,9 @@ public final class ScanService {
             private @Nullable LaneScans scans;
             private boolean hasLackedStoredHalo;
 
+            /** Of the covered tiles. */
+            private long cellsReused;
+
             /** By the time and the memory that the last turn took. Cells are no guide: a series reads one of each patch. */
             private volatile int tilesNextTurn = 1;
 
@@ -364,7 +370,7 @@ public final class ScanService {
                             .filter(item -> !unfinished.contains(item))
                             .toList()
                             .forEach(unfinished::add);
-                    covered.clear();
+                    uncover();
                 }
             }
 
@@ -462,7 +468,7 @@ public final class ScanService {
                 isTurnShared = false;
                 countRead(turn);
                 for (Loaded each : turn) {
-                    traffic.countReused(each.work.cellsReused());
+                    cellsReused += each.work.cellsReused();
                     each.work.save();
                 }
                 partial.ifPresent(this::send);
@@ -551,7 +557,12 @@ public final class ScanService {
             /** The state holds part of a corrupt tile. Other replicas will do all that it covered. */
             private void startAfresh() {
                 dropScan();
+                uncover();
+            }
+
+            private void uncover() {
                 covered.clear();
+                cellsReused = 0;
             }
 
             private void dropScan() {
@@ -560,12 +571,17 @@ public final class ScanService {
             }
 
             private void send(Partial partial) {
+                if (catalog.format() < FIRST_FORMAT_WITH_REUSE_IN_ANSWERS) {
+                    traffic.countReused(cellsReused);
+                    cellsReused = 0;
+                }
                 out.accept(JobFrame.newBuilder()
                         .setPartial(Answer.newBuilder()
                                 .addAllItems(covered)
                                 .setContent(UnsafeByteOperations.unsafeWrap(partial.bytes()))
+                                .setCellsReused(cellsReused)
                                 .setRawBytes(partial.rawBytes())));
-                covered.clear();
+                uncover();
                 age.progressed();
             }
 
