@@ -64,3 +64,21 @@ An independent check read these changes, and ran nothing. No file of `known/` ch
 - `test_zarr_over_http.py` pins base tiles, which it had before. With long tiles its values were right, but one day's map took four chunks for one, since the chunks of a long bucket are cut in space.
 
 A second independent check found the first two as strict as before. Nobody else has judged the third.
+
+## For hedges and verdicts
+
+Any scan of a small job may now be hedged, and a healthy node on a crowded machine may be found slow. These tests assumed otherwise. The first three were found by reading, and have not been seen to fail.
+
+| Test | What could fail by chance | Change |
+|---|---|---|
+| `test_reads.py` | Both holders read a tile, which doubles `bytes_read`. | The three bounds are the same, at a site whose other holder is dead. A site with both has a new check, of under twice the bound. |
+| `test_warm_up.py`, last job | A hedge takes the colder node's tiles, so no partial comes from it. | One of up to eight jobs must get one. Each must count all cells. |
+| `ready_to_run` in `test_lost_nodes.py`, and `test_a_node_reads_a_mask_only_once` | The node to be frozen is already spared, so nothing is retried. Or a spared node reads the mask only in the second job. | They first wait until no node is spared. No assertion changed. |
+| `ForwardingTest.pingsGoRound…` | Three pongs were missing, once, under a heavy load. Probably each head was late by its handshakes, until one JVM had 70 at once. It was not reproduced. | The second head connects first. The assertions are the same, and a round in which the first was not reached is repeated. |
+
+Coverage that the earlier checks missed is back:
+
+- `test_grids.py`, `test_histories.py`, `test_running.py` and `test_placement.py` pin base tiles again. The other random jobs keep the node's choice, and `test_tile_sizes.py` mixes all three sizes.
+- `faults/test_long_tiles.py` joins two sizes through a missed write, a wipe and the loss of most of a site. `OneSitePolicyTest` covers a long driver with a base partner.
+
+**To look for more,** make `StragglerDetector.isInTail` and `OutstandingRequests.mayHedge` return true in a scratch build, or have `OwnFitness` find one node slow, and run the tests that count something.

@@ -8,6 +8,7 @@ from harness.random_jobs import assert_telling, random_jobs
 from harness.world import World
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
+TILE_SIZE = "base"  # Larger and older datasets have these, and the jobs cross more edges.
 
 ALWAYS = ["2015-12-01", "2016-04-01"]
 

@@ -12,6 +12,7 @@ from harness.random_jobs import assert_telling, random_jobs
 from harness.world import MIDNIGHTS, World
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
+TILE_SIZE = "base"  # Larger and older datasets have these, and the jobs cross more edges.
 
 
 @pytest.fixture(scope="module")

@@ -9,6 +9,7 @@ from harness.random_jobs import assert_telling, random_jobs
 from harness.world import World
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
+TILE_SIZE = "base"  # Larger and older datasets have these, and the jobs cross more edges.
 
 SHAPES = [
     {"sites": 1, "nodes_per_site": 1, "tile_level": 0, "bucket": "365d"},

@@ -27,6 +27,16 @@ def test_a_job_reads_only_its_level_and_no_block_that_bounds_rule_out(mirror, ra
     }
     level_bytes = 2 * values[:, 5].size
 
-    assert level_bytes < mirror.check(job)["bytes_read"] < 1.1 * level_bytes
-    assert level_bytes / 16 < mirror.check(job | {"where": "tall.x > 90000"})["bytes_read"] < level_bytes / 10
-    assert mirror.check(job | {"where": "tall.x * 2 > 300000"})["bytes_read"] < level_bytes / 50
+    def read(node, **more):
+        return mirror.check(job | more, node=node)["bytes_read"]
+
+    # A hedge may have both holders of a site read a tile.
+    cluster = mirror.cluster
+    (alone, twin), pair = map(cluster.names, cluster.sites())
+    cluster.await_full_replication()
+    assert all(level_bytes < read(node) < 2.2 * level_bytes for node in pair)
+
+    cluster.kill(twin)
+    assert level_bytes < read(alone) < 1.1 * level_bytes
+    assert level_bytes / 16 < read(alone, where="tall.x > 90000") < level_bytes / 10
+    assert read(alone, where="tall.x * 2 > 300000") < level_bytes / 50

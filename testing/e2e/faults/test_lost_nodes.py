@@ -12,7 +12,7 @@ import xarray as xr
 from harness.cluster import eventually
 from harness.protocol import modules
 from harness.weather import MAIN_JOB, Weather
-from harness.web import Metrics
+from harness.web import Metrics, await_fit_site
 
 modules()
 
@@ -31,6 +31,7 @@ def ready_to_run(federation, job, node):
     with tx.connect(cluster.node(node)["url"], cluster.env()["TRIXEL_TOKEN"]) as store:
         query = store.query(job)
         expected = query.compute()
+        await_fit_site(cluster, node)
 
         def run():
             with mock.patch.object(Download, "run", autospec=True, side_effect=Download.run) as downloads:

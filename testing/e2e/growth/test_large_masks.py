@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from harness.files import write_grid
+from harness.web import await_fit_site
 
 # It lies across a corner of four base tiles, at the equator and 90 degrees east.
 LAT, LON = (np.arange(2900) + 0.5) / 200 - 4, (np.arange(2900) + 0.5) / 200 + 86
@@ -59,6 +60,7 @@ def test_the_light_driver_moves_and_not_the_mask(mirror, mask_bytes):
 
 def test_a_node_reads_a_mask_only_once(mirror, mask_bytes):
     """Two of the five nodes lack each tile. The running values count as raw too."""
+    await_fit_site(mirror.cluster, mirror.cluster.names()[0])
     first, second = (raw_bytes(mirror.check(carried(joined("mask")))) for _ in range(2))
     assert second < mask_bytes / 4 < first - second < 2.1 * mask_bytes
 

@@ -3,7 +3,7 @@
 import requests
 from prometheus_client.parser import text_string_to_metric_families
 
-from .cluster import PATIENCE_SECONDS
+from .cluster import PATIENCE_SECONDS, eventually
 
 
 def request(url, token=None, method="GET", headers=None, **options):
@@ -26,3 +26,9 @@ class Metrics:
 
     def total(self, name, **labels):
         return sum(each.value for each in self.samples if each.name == name and labels.items() <= each.labels.items())
+
+
+def await_fit_site(cluster, name):
+    """Until that node spares no neighbour. On a crowded machine one may be found slow, and then meets no job."""
+    nodes = len(cluster.names(cluster.node(name)["site"]))
+    eventually(lambda: Metrics(cluster, name).total("trixel_site_nodes", fitness="serving") == nodes, "all are fit")

@@ -199,18 +199,25 @@ class ForwardingTest {
 
     @Test
     void pingsGoRoundAHeadThatAnswersItsOwnButPassesNoneOn() {
+        // The second head connects first. Otherwise its handshakes make it late too, and so each head in turn, and this
+        // one JVM has 70 handshakes at once, of which some time out on a busy machine.
+        RpcRoutes ofHead = farRoutes.get(far.indexOf(network.peersAt("b").getFirst()));
+        ofHead.stream(PeersGrpc.getAskAllMethod(), PEER, (_, _, _) -> {});
+        assertThat(network.askAll(far, PeersGrpc.getHealthMethod(), HealthRequest.getDefaultInstance(), LIMIT))
+                .containsOnlyKeys(far);
+
         CompletableFuture<Boolean> wasAsked = new CompletableFuture<>();
-        farRoutes.get(far.indexOf(network.peersAt("b").getFirst())).stream(
-                PeersGrpc.getAskAllMethod(), PEER, (_, _, _) -> {
-                    wasAsked.complete(true);
-                    InterruptibleWaits.sleep(Duration.ofDays(1));
-                });
+        ofHead.stream(PeersGrpc.getAskAllMethod(), PEER, (_, _, _) -> {
+            wasAsked.complete(true);
+            InterruptibleWaits.sleep(Duration.ofDays(1));
+        });
 
-        Map<Member, Pong> pongs =
-                network.askAll(far, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), Duration.ofHours(1));
-
-        assertThat(wasAsked).isDone();
-        assertThat(pongs).containsOnlyKeys(far);
+        // A round shows nothing if the head was passed over before the call had reached it.
+        while (!wasAsked.isDone()) {
+            Map<Member, Pong> pongs =
+                    network.askAll(far, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), Duration.ofHours(1));
+            assertThat(pongs).containsOnlyKeys(far);
+        }
     }
 
     @Test
