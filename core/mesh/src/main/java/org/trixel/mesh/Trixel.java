@@ -45,4 +45,15 @@ public record Trixel(long id) implements Comparable<Trixel> {
     public int compareTo(Trixel other) {
         return Long.compare(id, other.id);
     }
+
+    /** Written out, since a record's own is slow until it is optimised, and every scan looks these up. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Trixel that && id == that.id;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(id);
+    }
 }

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * into ranges, which are fetched whole. Any other read fetches just its own bytes. Thread-safe.
  */
 final class PlannedBytes implements PieceBytes {
-    private static final int MAX_RANGE_BYTES = 512 << 10;
+    private static final int MAX_RANGE_BYTES = 2 << 20;
 
     /** A disk reads whole pages anyway. */
     private static final int MAX_GAP_BYTES = 2 << 10;
 
     /** How many ranges of a layer are on their way while one is scanned. */
-    private static final int RANGES_AHEAD = 4;
+    private static final int RANGES_AHEAD = 1;
 
     static final class Range {
         private final int start;
@@ -86,9 +86,11 @@ final class PlannedBytes implements PieceBytes {
     }
 
     /** Starts to fetch a range, unless that was done before. */
-    synchronized PieceBytes fetch(Range range) {
+    synchronized PieceBytes fetch(Range range, boolean isWorthCaching) {
         if (range.fetched == null) {
-            range.fetched = stored.prefetch(range.start, range.length());
+            range.fetched = isWorthCaching
+                    ? stored.prefetch(range.start, range.length())
+                    : stored.prefetchOnce(range.start, range.length());
             bytesRead += range.length();
         }
         return range.fetched;
@@ -119,10 +121,10 @@ final class PlannedBytes implements PieceBytes {
             bytesRead += length;
             return stored;
         }
-        PieceBytes source = fetch(found.getValue());
+        PieceBytes source = fetch(found.getValue(), /* isWorthCaching= */ true);
         Range next = found.getValue().next;
         for (int ahead = 0; next != null && ahead < RANGES_AHEAD; ahead++, next = next.next) {
-            fetch(next);
+            fetch(next, /* isWorthCaching= */ true);
         }
         return source;
     }

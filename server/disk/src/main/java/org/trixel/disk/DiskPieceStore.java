@@ -247,6 +247,7 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     private void reclaimSpace(boolean isThorough) {
+        segments.trimBuffers();
         try {
             synchronized (upkeep) {
                 reloadIfDue();

@@ -1,5 +1,7 @@
 package org.trixel.disk;
 
+import java.nio.file.OpenOption;
+import com.google.common.base.Strings;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
@@ -18,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -47,11 +48,15 @@ final class SegmentFiles implements AutoCloseable {
     /** Where reads go that are only to fill the page cache. Nothing looks at it. */
     private static final ByteBuffer WASTE = ByteBuffer.allocateDirect(1 << 20);
 
+    private static final OpenOption DIRECT = directOption();
+
     private final Path folder;
     private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
     private final LoadingCache<Integer, AsynchronousFileChannel> channels;
     private final SegmentMappings mappings = new SegmentMappings();
     private final DiskCalls calls = new DiskCalls();
+    private final DirectReads directReads =
+            new DirectReads(this::readUncached, Runtime.getRuntime().maxMemory() / 8, () -> System.nanoTime());
     private volatile boolean isClosed;
 
     SegmentFiles(Path folder, int maxOpenFiles) throws IOException {
@@ -79,6 +84,17 @@ final class SegmentFiles implements AutoCloseable {
         }
     }
 
+    /** Naming its class would bring a warning that cannot be suppressed. */
+    private static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This JDK has no direct I/O", e);
+        }
+    }
+
     DiskCalls calls() {
         return calls;
     }
@@ -88,7 +104,7 @@ final class SegmentFiles implements AutoCloseable {
     }
 
     Path path(int segment) {
-        return folder.resolve(String.format(Locale.ROOT, "%09d.segment", segment));
+        return folder.resolve(Strings.padStart(Integer.toString(segment), 9, '0') + ".segment");
     }
 
     /** The length of each segment, by its number. */
@@ -181,6 +197,35 @@ final class SegmentFiles implements AutoCloseable {
         return mapping.isInMemory(offset, length);
     }
 
+    /** Starts to read some bytes past the page cache. Null if they are in it, or had better pass through it. */
+    DirectReads.@Nullable Read readDirectly(int segment, long offset, int length) {
+        SegmentMapping mapping = length < DirectReads.MIN_BYTES ? null : map(segment);
+        if (mapping == null || mapping.isInMemory(offset, length)) {
+            return null;
+        }
+        DiskWaits.note();
+        return directReads.start(segment, offset, length);
+    }
+
+    void trimBuffers() {
+        directReads.trim();
+    }
+
+    /** Opening the file costs little beside so long a read, and leaves nothing to close when it is deleted. */
+    private int readUncached(int segment, ByteBuffer buffer, long offset) throws IOException {
+        DiskCalls.Call call = calls.begin("read", buffer.remaining());
+        try (var channel = AsynchronousFileChannel.open(
+                path(segment),
+                Set.of(StandardOpenOption.READ, DIRECT),
+                MoreExecutors.newDirectExecutorService())) {
+            return requireNonNull(Futures.getDone(channel.read(buffer, offset)));
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } finally {
+            calls.end(call);
+        }
+    }
+
     /** Only for a segment that is being scanned, since it takes a mapping. */
     private void request(int segment, long offset, long length) {
         SegmentMapping mapping = mappings.find(segment, 0);
@@ -227,6 +272,7 @@ final class SegmentFiles implements AutoCloseable {
         isClosed = true;
         channels.invalidateAll();
         mappings.close();
+        directReads.close();
     }
 
     /** Returns 0 if the file was closed to make room for another, so that the caller tries again. */

@@ -56,9 +56,9 @@ final class SegmentMapping implements AutoCloseable {
         return false;
     }
 
-    /** See {@link ReadAheadAdvice}. */
+    /** See {@link MemoryAdvice#request}. */
     void request(long offset, long length) {
-        ReadAheadAdvice.request(bytes, offset, length);
+        MemoryAdvice.request(bytes, offset, length);
     }
 
     /** Fills the start of an array, or returns false. */

@@ -44,4 +44,15 @@ public record Tile(Trixel trixel, TimeRange period) implements Comparable<Tile> 
     public int compareTo(Tile other) {
         return ORDER.compare(this, other);
     }
+
+    /** Written out, since a record's own is slow until it is optimised, and every scan looks these up. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Tile that && trixel.equals(that.trixel) && period.equals(that.period);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * trixel.hashCode() + period.hashCode();
+    }
 }

@@ -41,4 +41,15 @@ public record TimeRange(long start, long end) {
     public TimeRange span(TimeRange other) {
         return new TimeRange(Math.min(start, other.start), Math.max(end, other.end));
     }
+
+    /** Written out, since a record's own is slow until it is optimised, and every scan looks these up. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof TimeRange that && start == that.start && end == that.end;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(start) + Long.hashCode(end);
+    }
 }

@@ -2,12 +2,10 @@ package org.trixel.node.query.scan;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.trixel.mesh.Trixel;
-import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * Supports cooperative scans: it lists the trixels for which scans at this node have lately waited for the disk. The
@@ -18,20 +16,33 @@ final class RecentDiskReads {
     private static final int MAX_TRIXELS = 256;
     private static final Duration STALE = Duration.ofSeconds(10);
 
-    private final SequencedMap<Trixel, Stopwatch> newestFirst = new LinkedHashMap<>();
+    /** When each was noted, oldest first. */
+    private final SequencedMap<Trixel, Long> nanosOf = new LinkedHashMap<>();
+
+    private long lastNanos = System.nanoTime() - STALE.toNanos();
 
     synchronized void note(Trixel trixel) {
-        newestFirst.putFirst(trixel, new Stopwatch());
-        if (newestFirst.size() > MAX_TRIXELS) {
-            newestFirst.pollLastEntry();
+        // The order must hold even if the clock has not moved.
+        lastNanos += Math.max(1, System.nanoTime() - lastNanos);
+        nanosOf.putLast(trixel, lastNanos);
+        if (nanosOf.size() > MAX_TRIXELS) {
+            nanosOf.pollFirstEntry();
         }
     }
 
-    synchronized Optional<Trixel> newest(Predicate<Trixel> wanted) {
-        return newestFirst.entrySet().stream()
-                .takeWhile(read -> read.getValue().elapsed().compareTo(STALE) < 0)
-                .map(Map.Entry::getKey)
-                .filter(wanted)
-                .findFirst();
+    synchronized Optional<Trixel> newestOf(Set<Trixel> wanted) {
+        long newestNanos = System.nanoTime() - STALE.toNanos();
+        if (wanted.size() < 2 || lastNanos - newestNanos <= 0) {
+            return Optional.empty();
+        }
+        Trixel newest = null;
+        for (Trixel trixel : wanted.size() < nanosOf.size() ? wanted : nanosOf.keySet()) {
+            Long nanos = nanosOf.get(trixel);
+            if (nanos != null && nanos - newestNanos > 0 && wanted.contains(trixel)) {
+                newest = trixel;
+                newestNanos = nanos;
+            }
+        }
+        return Optional.ofNullable(newest);
     }
 }

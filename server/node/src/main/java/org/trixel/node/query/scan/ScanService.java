@@ -212,6 +212,7 @@ public final class ScanService {
         /** Whether a tile's input is all on this node, as a rule. */
         private final boolean loadsAlone;
 
+        private final boolean bypassesCache;
         private final int maxTilesATurn;
         private final Optional<ChunkReuse> reuse;
         private final TileQueue queue;
@@ -241,6 +242,10 @@ public final class ScanService {
                     .allMatch(join -> !(join.match() instanceof Match.InTrixel)
                             && join.dataset().halo().covers(plan.reach(join)));
             loadsAlone = plan.inputs().isEmpty() && needsNoNeighbours;
+            bypassesCache = loadsAlone
+                    && !share.isSmall()
+                    && !tiles.isEmpty()
+                    && CacheBypass.suits(plan, request.getJobCells(), tiles.getFirst(), catalog.federation());
             // Each of several lanes should still get a few turns, or they would not end together.
             int tilesOfALane = cpu.cores() == 1 ? tiles.size() : tiles.size() / (4 * cpu.cores());
             maxTilesATurn = needsNoNeighbours ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
@@ -255,8 +260,12 @@ public final class ScanService {
         }
 
         private TileInputLoader loaderOf(Tile tile) {
-            return new TileInputLoader(plan, tile, pieces)
+            TileInputLoader loader = new TileInputLoader(plan, tile, pieces)
                     .alsoFrom(new SiteReads(sitePieces, supplements, traffic, readsFromSite));
+            if (bypassesCache) {
+                loader.bypassCache();
+            }
+            return loader;
         }
 
         /**
@@ -457,6 +466,8 @@ public final class ScanService {
                     countRead(turn);
                     startAfresh();
                     return;
+                } finally {
+                    turn.forEach(each -> each.loader.release());
                 }
                 // A refusal of what it sends is not for want of memory.
                 isTurnShared = false;
@@ -486,7 +497,7 @@ public final class ScanService {
                     readAhead.fetchHeaders(item, cursor);
                     TileInput read = work.plan(input(tile, loader));
                     if (!isProbe) {
-                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall()) {
+                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall() && !bypassesCache) {
                             recentDiskReads.note(tile.trixel());
                         }
                         loader.awaitFetched();

@@ -11,7 +11,7 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Iterator;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
@@ -94,14 +94,25 @@ final class TileQueue {
         }
 
         /** The tiles that it would take next, if no other lane took any. */
+        @SuppressWarnings("ReferenceEquality") // Its own run is among those that have begun.
         List<Integer> upcoming(int count) {
             synchronized (TileQueue.this) {
-                Stream<Queue<Integer>> later = fresh.isEmpty() ? begun.stream() : fresh.values().stream();
-                return Stream.concat(Stream.of(run), later)
-                        .flatMap(Queue::stream)
-                        .distinct()
-                        .limit(count)
-                        .toList();
+                List<Integer> items = new ArrayList<>(Math.min(count, left));
+                addUpTo(count, run, items);
+                Iterator<Queue<Integer>> later = (fresh.isEmpty() ? begun : fresh.values()).iterator();
+                while (items.size() < count && later.hasNext()) {
+                    Queue<Integer> other = later.next();
+                    if (other != run) {
+                        addUpTo(count, other, items);
+                    }
+                }
+                return items;
+            }
+        }
+
+        private static void addUpTo(int count, Queue<Integer> from, List<Integer> items) {
+            for (Iterator<Integer> each = from.iterator(); items.size() < count && each.hasNext(); ) {
+                items.add(each.next());
             }
         }
 
@@ -121,7 +132,7 @@ final class TileQueue {
                 return Collections.max(begun, Comparator.comparingInt(Queue::size));
             }
             begun.add(fresh.remove(
-                    reads.newest(fresh::containsKey).orElse(fresh.firstEntry().getKey())));
+                    reads.newestOf(fresh.keySet()).orElse(fresh.firstEntry().getKey())));
             return begun.getLast();
         }
     }

@@ -10,12 +10,12 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the kernel, by {@code madvise(MADV_WILLNEED)}, to read just the pages that a scan is about to use. Left to
- * guess, the kernel reads up to megabytes beyond them. Those bytes are other tiles' pieces, and if the data exceeds
- * memory they are evicted unused.
+ * Advice to the kernel, by {@code madvise}, on memory that scans read.
  */
-final class ReadAheadAdvice {
+final class MemoryAdvice {
     private static final int WILL_NEED = 3;
+    private static final int DONT_NEED = 4;
+    private static final int HUGE_PAGE = 14;
     /** Linux reads no more for one call than a disk's read-ahead or its largest request, which may be this little. */
     private static final long MAX_BYTES_PER_CALL = 128 << 10;
 
@@ -24,7 +24,7 @@ final class ReadAheadAdvice {
 
     private static final @Nullable MethodHandle MADVISE = findMadvise();
 
-    private ReadAheadAdvice() {}
+    private MemoryAdvice() {}
 
     @SuppressWarnings("restricted")
     private static @Nullable MethodHandle findMadvise() {
@@ -37,13 +37,15 @@ final class ReadAheadAdvice {
     }
 
     /**
-     * Starts the reads, without waiting for them. It is only advice, and harmless even if the mapping has been closed.
+     * Starts to read just the pages that a scan is about to use. Left to guess, the kernel reads up to megabytes beyond
+     * them. Those bytes are other tiles' pieces, and if the data exceeds memory they are evicted unused. It is harmless
+     * even if the mapping has been closed.
      */
     static void request(MemorySegment mapped, long offset, long length) {
         long end = Math.min(mapped.byteSize(), offset + length);
         for (long pageSize : PAGE_SIZES) {
             long start = offset - offset % pageSize;
-            while (start < end && advise(mapped.address() + start, Math.min(MAX_BYTES_PER_CALL, end - start))) {
+            while (start < end && advise(mapped.address() + start, Math.min(MAX_BYTES_PER_CALL, end - start), WILL_NEED)) {
                 start += MAX_BYTES_PER_CALL;
             }
             if (start >= end) {
@@ -52,9 +54,16 @@ final class ReadAheadAdvice {
         }
     }
 
-    private static boolean advise(long address, long length) {
+    /** Exchanges a new buffer's pages for huge ones, if the system has those. A direct read must pin each page. */
+    static void useHugePages(MemorySegment unused) {
+        if (advise(unused.address(), unused.byteSize(), HUGE_PAGE)) {
+            var _ = advise(unused.address(), unused.byteSize(), DONT_NEED);
+        }
+    }
+
+    private static boolean advise(long address, long length, int advice) {
         try {
-            return MADVISE != null && (int) MADVISE.invokeExact(address, length, WILL_NEED) == 0;
+            return MADVISE != null && (int) MADVISE.invokeExact(address, length, advice) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }
