@@ -123,6 +123,7 @@ final class DirectReads implements AutoCloseable {
     }
 
     /** First fit, so that few slabs are ever made. */
+    @SuppressWarnings("MustBeClosedChecker") // A slab's arena is closed with the slab.
     private @Nullable Read lease(Place place) {
         int units = Math.toIntExact(Math.ceilDiv(place.offset % ALIGNMENT + place.length, UNIT_BYTES));
         if (units > UNITS_PER_SLAB) {
@@ -213,7 +214,8 @@ final class DirectReads implements AutoCloseable {
             } catch (IllegalStateException slabClosed) {
                 return false;
             }
-            // As with a seqlock: the buffer gets other bytes only after it is marked, and they would pass their checksums.
+            // As with a seqlock: the buffer gets other bytes only after it is marked, and they would pass their
+            // checksums.
             VarHandle.acquireFence();
             return !isReleased;
         }

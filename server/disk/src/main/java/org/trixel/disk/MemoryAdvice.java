@@ -45,7 +45,8 @@ final class MemoryAdvice {
         long end = Math.min(mapped.byteSize(), offset + length);
         for (long pageSize : PAGE_SIZES) {
             long start = offset - offset % pageSize;
-            while (start < end && advise(mapped.address() + start, Math.min(MAX_BYTES_PER_CALL, end - start), WILL_NEED)) {
+            while (start < end
+                    && advise(mapped.address() + start, Math.min(MAX_BYTES_PER_CALL, end - start), WILL_NEED)) {
                 start += MAX_BYTES_PER_CALL;
             }
             if (start >= end) {

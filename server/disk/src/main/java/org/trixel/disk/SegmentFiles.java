@@ -1,9 +1,8 @@
 package org.trixel.disk;
 
-import java.nio.file.OpenOption;
-import com.google.common.base.Strings;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -30,6 +29,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.file.DirectIo;
 import org.trixel.model.file.DurableFiles;
 
 /**
@@ -47,8 +47,6 @@ final class SegmentFiles implements AutoCloseable {
 
     /** Where reads go that are only to fill the page cache. Nothing looks at it. */
     private static final ByteBuffer WASTE = ByteBuffer.allocateDirect(1 << 20);
-
-    private static final OpenOption DIRECT = directOption();
 
     private final Path folder;
     private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
@@ -81,17 +79,6 @@ final class SegmentFiles implements AutoCloseable {
                     lengths.put(Integer.parseInt(name.group(1)), Files.size(file));
                 }
             }
-        }
-    }
-
-    /** Naming its class would bring a warning that cannot be suppressed. */
-    private static OpenOption directOption() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("This JDK has no direct I/O", e);
         }
     }
 
@@ -216,7 +203,7 @@ final class SegmentFiles implements AutoCloseable {
         DiskCalls.Call call = calls.begin("read", buffer.remaining());
         try (var channel = AsynchronousFileChannel.open(
                 path(segment),
-                Set.of(StandardOpenOption.READ, DIRECT),
+                Set.of(StandardOpenOption.READ, DirectIo.OPTION),
                 MoreExecutors.newDirectExecutorService())) {
             return requireNonNull(Futures.getDone(channel.read(buffer, offset)));
         } catch (ExecutionException e) {

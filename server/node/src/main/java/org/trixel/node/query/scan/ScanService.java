@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -36,7 +37,6 @@ import org.trixel.compute.task.TooManyGroups;
 import org.trixel.disk.DiskWaits;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
-import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -130,6 +130,10 @@ public final class ScanService {
     private final AtomicInteger underWay = new AtomicInteger();
     private final RecentDiskReads recentDiskReads = new RecentDiskReads();
 
+    /** An entry lasts as long as its plan. */
+    private final Map<JobPlan, ScanTraits> traitsByPlan =
+            new MapMaker().weakKeys().makeMap();
+
     public ScanService(
             PeerNetwork network,
             CatalogView catalog,
@@ -181,6 +185,18 @@ public final class ScanService {
         }
     }
 
+    /** Not under the map's lock, since it may search the catalog. */
+    private ScanTraits traitsOf(JobPlan plan, long jobCells, List<Tile> tiles) {
+        ScanTraits traits = traitsByPlan.get(plan);
+        if (traits == null) {
+            int nodes = catalog.federation().members().size();
+            traits = ScanTraits.of(
+                    plan, (double) jobCells / nodes, tiles.stream().findFirst());
+            traitsByPlan.put(plan, traits);
+        }
+        return traits;
+    }
+
     private void run(Task task) {
         try (var _ = plans.hold(task.plan)) {
             scanParallelism.run(task.share, task.tiles.size(), task::runLane);
@@ -205,14 +221,9 @@ public final class ScanService {
         private final TrixelSummaryService.Gatherer summaries;
         private final StageLoader.OfScan stages;
         private final List<Tile> tiles;
-        private final boolean isByTrixel;
-        private final boolean hasFewChunks;
+        private final ScanTraits traits;
         private final int minEarlyGroups;
 
-        /** Whether a tile's input is all on this node, as a rule. */
-        private final boolean loadsAlone;
-
-        private final boolean bypassesCache;
         private final int maxTilesATurn;
         private final Optional<ChunkReuse> reuse;
         private final TileQueue queue;
@@ -236,22 +247,13 @@ public final class ScanService {
             stages = stageLoader
             .new OfScan(plan, chunk, share, traffic, isProbe ? Optional.empty() : Optional.of(caller.site()));
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
-            hasFewChunks = plan.hasFewChunks();
-            minEarlyGroups = hasFewChunks ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
-            boolean needsNoNeighbours = plan.job().joins().stream()
-                    .allMatch(join -> !(join.match() instanceof Match.InTrixel)
-                            && join.dataset().halo().covers(plan.reach(join)));
-            loadsAlone = plan.inputs().isEmpty() && needsNoNeighbours;
-            bypassesCache = loadsAlone
-                    && !share.isSmall()
-                    && !tiles.isEmpty()
-                    && CacheBypass.suits(plan, request.getJobCells(), tiles.getFirst(), catalog.federation());
+            traits = traitsOf(plan, request.getJobCells(), tiles);
+            minEarlyGroups = traits.hasFewChunks() ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
             // Each of several lanes should still get a few turns, or they would not end together.
             int tilesOfALane = cpu.cores() == 1 ? tiles.size() : tiles.size() / (4 * cpu.cores());
-            maxTilesATurn = needsNoNeighbours ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
-            isByTrixel = ChunkScan.reusesLayouts(plan.job());
-            queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
-            reuse = loadsAlone && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
+            maxTilesATurn = traits.needsNoNeighbours() ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
+            queue = traits.isByTrixel() ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
+            reuse = traits.loadsAlone() && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
             readAhead = new TileReadAhead(
                     chunk,
                     item -> loaderOf(tiles.get(item)),
@@ -262,7 +264,7 @@ public final class ScanService {
         private TileInputLoader loaderOf(Tile tile) {
             TileInputLoader loader = new TileInputLoader(plan, tile, pieces)
                     .alsoFrom(new SiteReads(sitePieces, supplements, traffic, readsFromSite));
-            if (bypassesCache) {
+            if (traits.bypassesCache()) {
                 loader.bypassCache();
             }
             return loader;
@@ -426,7 +428,7 @@ public final class ScanService {
              * with one.
              */
             private boolean mayTakeMore() {
-                return !queue.isEmpty() && !(hasFewChunks && cursor.hasEndedARunOfSeveral());
+                return !queue.isEmpty() && !(traits.hasFewChunks() && cursor.hasEndedARunOfSeveral());
             }
 
             private void addTo(List<Loaded> turn, int item) {
@@ -459,7 +461,7 @@ public final class ScanService {
                     partial = cpu.compute(
                             share,
                             rank(),
-                            loadsAlone && !queue.isEmpty(),
+                            traits.loadsAlone() && !queue.isEmpty(),
                             () -> account.call(() -> YieldPoint.alsoDuring(adding, preemption::check)));
                 } catch (TrixelException e) {
                     requireNonNull(reading.get()).leaveToOthers(e);
@@ -486,7 +488,7 @@ public final class ScanService {
             }
 
             private TileWork inTurn(Supplier<TileWork> loading) {
-                return loadsAlone ? diskTurns.during(share, loading) : loading.get();
+                return traits.loadsAlone() ? diskTurns.during(share, loading) : loading.get();
             }
 
             /** Waits for the disk here, while other scans have the core. */
@@ -497,7 +499,7 @@ public final class ScanService {
                     readAhead.fetchHeaders(item, cursor);
                     TileInput read = work.plan(input(tile, loader));
                     if (!isProbe) {
-                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall() && !bypassesCache) {
+                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall() && !traits.bypassesCache()) {
                             recentDiskReads.note(tile.trixel());
                         }
                         loader.awaitFetched();
@@ -556,7 +558,7 @@ public final class ScanService {
 
             /** A round of running values has one tile of each. */
             private boolean hasEndedATrixel() {
-                return plan.job().hasRunningValues() || (isByTrixel && cursor.hasEndedItsRun());
+                return plan.job().hasRunningValues() || (traits.isByTrixel() && cursor.hasEndedItsRun());
             }
 
             /** The state holds part of a corrupt tile. Other replicas will do all that it covered. */
