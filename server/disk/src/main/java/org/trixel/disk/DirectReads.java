@@ -1,6 +1,5 @@
 package org.trixel.disk;
 
-import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -204,7 +203,7 @@ final class DirectReads implements AutoCloseable {
             synchronized (DirectReads.this) {
                 unclaimed.remove(place, this);
             }
-            return Futures.getUnchecked(isFilled);
+            return isFilled.join();
         }
 
         /** Fills the start of an array, or returns false. It must have been awaited with success. */
