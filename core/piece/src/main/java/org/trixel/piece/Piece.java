@@ -142,16 +142,20 @@ public final class Piece {
                         steps, schema, step -> wanted.test(step.unit()) && unitIsVisible.test(step.index())))
                 .toList();
         List<Patch> patches = new ArrayList<>(header.patches().size());
+        StoredGridPatch last = null;
         for (PatchEntry entry : header.patches()) {
             Corruption.check(
                     suits(entry, schema.geometry(), layers),
                     "it has another geometry, or other layers, than its dataset");
             VisibleSteps steps = stepLists.get(entry.steps());
-            if (!steps.entries().isEmpty()) {
-                patches.add(
-                        schema.geometry() instanceof RectilinearGrid grid
-                                ? new StoredGridPatch(bytes, entry, steps, grid)
-                                : new StoredPointPatch(bytes, entry, steps));
+            if (steps.entries().isEmpty()) {
+                continue;
+            }
+            if (schema.geometry() instanceof RectilinearGrid grid) {
+                last = new StoredGridPatch(bytes, entry, steps, grid, last);
+                patches.add(last);
+            } else {
+                patches.add(new StoredPointPatch(bytes, entry, steps));
             }
         }
         return patches;

@@ -1,5 +1,6 @@
 package org.trixel.disk;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -74,10 +75,10 @@ class DirectReadsTest {
     @Test
     void whatWasReadAheadIsUsedOnce() {
         try (DirectReads reads = new DirectReads(this::fromPiece, ONE_SLAB, clock::get)) {
-            DirectReads.Read ahead = reads.start(1, 5000, 100_000);
-            assertThat(reads.start(1, 5000, 100_000)).isSameAs(ahead);
+            DirectReads.Read ahead = started(reads, 1, 5000, 100_000);
+            assertThat(started(reads, 1, 5000, 100_000)).isSameAs(ahead);
             assertThat(ahead.await()).isTrue();
-            assertThat(reads.start(1, 5000, 100_000).await()).isTrue();
+            assertThat(started(reads, 1, 5000, 100_000).await()).isTrue();
             assertThat(diskReads).hasValue(2);
         }
     }
@@ -92,7 +93,7 @@ class DirectReadsTest {
             return fromPiece(segment, buffer, offset);
         };
         try (DirectReads reads = new DirectReads(slow, ONE_SLAB, clock::get)) {
-            DirectReads.Read hung = reads.start(1, 0, ONE_SLAB);
+            DirectReads.Read hung = started(reads, 1, 0, ONE_SLAB);
             begun.acquireUninterruptibly();
             hung.release();
             clock.addAndGet(DirectReads.LEASE.toNanos());
@@ -100,7 +101,7 @@ class DirectReadsTest {
             assertThat(reads.start(2, 0, 100_000)).isNull();
             disk.release(2);
             hung.await();
-            assertThat(reads.start(2, 0, 100_000).await()).isTrue();
+            assertThat(started(reads, 2, 0, 100_000).await()).isTrue();
             assertThat(hung.copy(0, 10, new byte[10])).isFalse();
         }
     }
@@ -108,7 +109,7 @@ class DirectReadsTest {
     @Test
     void idleBuffersAreFreedUnderAReaderThatHasPaused() {
         try (DirectReads reads = new DirectReads(this::fromPiece, ONE_SLAB, clock::get)) {
-            PieceBytes range = new DirectRange(PieceBytes.of(piece), reads.start(1, 7, 100_000), 0, 7, 100_000);
+            PieceBytes range = new DirectRange(PieceBytes.of(piece), started(reads, 1, 7, 100_000), 0, 7, 100_000);
             range.await();
             reads.trim();
             assertThat(reads.bytesHeld()).isEqualTo(ONE_SLAB);
@@ -129,7 +130,7 @@ class DirectReadsTest {
         };
         try (DirectReads reads = new DirectReads(failing, ONE_SLAB, clock::get)) {
             for (int segment = 1; segment <= 2; segment++) {
-                DirectReads.Read read = reads.start(segment, 7, 100_000);
+                DirectReads.Read read = started(reads, segment, 7, 100_000);
                 readAtRandom(new DirectRange(PieceBytes.of(piece), read, 0, 7, 100_000), 7, 100_000);
             }
         }
@@ -169,6 +170,10 @@ class DirectReadsTest {
             readAtRandom(range, 0, 1 << 19);
             assertFails(ErrorCode.CORRUPT_DATA, () -> range.read(3 << 19, 100));
         }
+    }
+
+    private static DirectReads.Read started(DirectReads reads, int segment, long offset, int length) {
+        return requireNonNull(reads.start(segment, offset, length));
     }
 
     /** A direct write takes its pages out of the cache. */

@@ -99,6 +99,10 @@ public final class ScanService {
     /** Quick tiles share a turn on a core of about this long, since each turn wakes two threads, whose caches are cold. */
     private static final long NANOS_A_TURN = 2_000_000;
 
+    /** Nobody waits for one tile of a large job. Among many nodes a call has about two, which then take one turn. */
+    private static final long NANOS_A_LONG_TURN = 16_000_000;
+
+    private static final int TILES_OF_A_FIRST_LONG_TURN = 2;
     private static final int MAX_TILES_A_TURN = 16;
 
     /** The tiles of a turn are all in memory together. */
@@ -225,6 +229,7 @@ public final class ScanService {
         private final int minEarlyGroups;
 
         private final int maxTilesATurn;
+        private final boolean takesLongTurns;
         private final Optional<ChunkReuse> reuse;
         private final TileQueue queue;
         private final TileReadAhead readAhead;
@@ -252,6 +257,8 @@ public final class ScanService {
             // Each of several lanes should still get a few turns, or they would not end together.
             int tilesOfALane = cpu.cores() == 1 ? tiles.size() : tiles.size() / (4 * cpu.cores());
             maxTilesATurn = traits.needsNoNeighbours() ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
+            // Tiles that were read past the page cache hold buffers while they wait for a core.
+            takesLongTurns = !share.isSmall() && !traits.bypassesCache();
             queue = traits.isByTrixel() ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
             reuse = traits.loadsAlone() && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
             readAhead = new TileReadAhead(
@@ -327,7 +334,8 @@ public final class ScanService {
             private boolean hasLackedStoredHalo;
 
             /** By the time and the memory that the last turn took. Cells are no guide: a series reads one of each patch. */
-            private volatile int tilesNextTurn = 1;
+            private volatile int tilesNextTurn =
+ takesLongTurns ? Math.min(TILES_OF_A_FIRST_LONG_TURN, maxTilesATurn) : 1;
 
             private boolean mayShareTurns = true;
             private boolean isTurnShared;
@@ -345,7 +353,6 @@ public final class ScanService {
             void scanTiles(MemoryAccount account, Preemption preemption) {
                 this.account = account;
                 this.preemption = preemption;
-                tilesNextTurn = 1;
                 try {
                     while (hasTile()) {
                         account.run(() -> scanTile(unfinished.getFirst()));
@@ -369,6 +376,7 @@ public final class ScanService {
                     }
                 } finally {
                     scans = null;
+                    tilesNextTurn = 1;
                     prefetches.clear();
                     scratch.close();
                     covered.stream()
@@ -450,7 +458,7 @@ public final class ScanService {
                         reading.set(each.loader);
                         add(each.tile, each.work);
                     }
-                    long fitting = NANOS_A_TURN
+                    long fitting = (takesLongTurns ? NANOS_A_LONG_TURN : NANOS_A_TURN)
                             * turn.size()
                             / Math.max(1, took.elapsed().toNanos());
                     tilesNextTurn = Math.clamp(fitting, 1, maxTilesATurn);
