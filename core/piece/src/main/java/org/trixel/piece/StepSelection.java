@@ -23,8 +23,8 @@ public final class StepSelection {
             if (steps.frames().length == patch.stepCount()) {
                 selected.add(patch);
             } else if (steps.frames().length > 0) {
-                selected.add(
-                        new StoredGridPatch(stored.bytes, stored.entry, steps, (RectilinearGrid) schema.geometry()));
+                selected.add(new StoredGridPatch(
+                        stored.bytes, stored.entry, steps, (RectilinearGrid) schema.geometry(), null));
             }
         }
         return selected;

@@ -19,11 +19,18 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
 
     /** @param previous of the same piece. The runs of steps of one rectangle follow each other, and share its extent. */
     @SuppressWarnings("ReferenceEquality") // They share its shape too.
-    StoredGridPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps, RectilinearGrid grid, @Nullable StoredGridPatch previous) {
+    StoredGridPatch(
+            PieceBytes bytes,
+            PatchEntry entry,
+            VisibleSteps steps,
+            RectilinearGrid grid,
+            @Nullable StoredGridPatch previous) {
         super(bytes, entry, steps);
         this.grid = grid;
         this.shape = (GridShape) entry.shape();
-        this.extent = previous != null && previous.shape == shape ? previous.extent : shape.box().extentOn(grid);
+        this.extent = previous != null && previous.shape == shape
+                ? previous.extent
+                : shape.box().extentOn(grid);
     }
 
     @Override

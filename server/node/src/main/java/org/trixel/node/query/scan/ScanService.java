@@ -335,7 +335,7 @@ public final class ScanService {
 
             /** By the time and the memory that the last turn took. Cells are no guide: a series reads one of each patch. */
             private volatile int tilesNextTurn =
- takesLongTurns ? Math.min(TILES_OF_A_FIRST_LONG_TURN, maxTilesATurn) : 1;
+                    takesLongTurns ? Math.min(TILES_OF_A_FIRST_LONG_TURN, maxTilesATurn) : 1;
 
             private boolean mayShareTurns = true;
             private boolean isTurnShared;
