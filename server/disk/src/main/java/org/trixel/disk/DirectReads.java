@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Direct I/O into reused buffers, for scans that are too large for the page cache to keep. Filling that cache, mapping
- * its pages and evicting them costs six times the processor time, and drives out what other jobs use. It is only a
+ * its pages and evicting them costs several times the processor time, and drives out what other jobs use. It is only a
  * shortcut: if there is no buffer, or anything goes wrong, the caller reads the file as usual, and that read reports any
  * error. See journal/decisions/direct-reads.md. Thread-safe.
  */
@@ -40,7 +40,7 @@ final class DirectReads implements AutoCloseable {
     private static final int SLAB_BYTES = 8 << 20;
     private static final int UNITS_PER_SLAB = SLAB_BYTES / UNIT_BYTES;
 
-    /** A buffer is taken back after this long, since a scan that fails, or reads ahead in vain, does not release it. */
+    /** A buffer may be taken back after this long, since a scan that fails, or reads ahead in vain, keeps it. */
     static final Duration LEASE = Duration.ofSeconds(10);
 
     /** Reads from an aligned offset of a segment, and returns the number of bytes. */
@@ -90,8 +90,11 @@ final class DirectReads implements AutoCloseable {
             return read;
         }
         lastStarted = nanoClock.getAsLong();
-        takeBackExpired();
         read = lease(place);
+        if (read == null) {
+            takeBackExpired();
+            read = lease(place);
+        }
         if (read != null) {
             leased.add(read);
             unclaimed.put(place, read);
@@ -102,8 +105,11 @@ final class DirectReads implements AutoCloseable {
 
     /** Returns the buffers' memory to the system, if they have not been needed for a while. */
     synchronized void trim() {
+        if (nanoClock.getAsLong() - lastStarted < LEASE.toNanos()) {
+            return;
+        }
         takeBackExpired();
-        if (leased.isEmpty() && nanoClock.getAsLong() - lastStarted >= LEASE.toNanos()) {
+        if (leased.isEmpty()) {
             slabs.forEach(slab -> slab.arena.close());
             slabs.clear();
         }

@@ -146,6 +146,7 @@ class DirectReadsTest {
             PieceBytes range = stored.prefetchOnce(start, 2 << 20);
             assumeTrue(range instanceof DirectRange, "This file system keeps all in memory");
             readAtRandom(range, start, 2 << 20);
+            assertThat(stored.prefetchOnce(start, 2 << 20)).isInstanceOf(DirectRange.class);
             stored.readAll();
             assertThat(stored.prefetchOnce(start, 2 << 20)).isInstanceOf(MappedRange.class);
 
