@@ -21,7 +21,7 @@ A tile has 2.2 MB. A small C program read 400 MB in shuffled ranges of 2 MiB, an
 | Advice, and copies from a mapping, as the store does | 0.48 | 0.09 | 0.2 | |
 | `pread` into a reused buffer | 0.51 | 0.15 to 0.22 | 0.15 | It would need no mappings, but makes warm scans 4 to 9% slower. |
 | `O_DIRECT` into a reused buffer | 0.12 | 0.12 | 0 | 0.24 to 0.40 in ranges of 256 KiB, and 1.0 in ranges of 32 KiB. |
-| A mapping of huge pages | 0.17 or 2.1 | 0.08 | 0.01 | The larger figure came in two runs of three, we think from memory that the host had to supply anew. |
+| A mapping of huge pages | 0.17 to 2.1 | 0.08 | 0.01 | Three runs, with ranges of three sizes. Two were slow, we think from memory that the host had to supply anew. |
 
 So a warm tile's bytes cost at least 0.2 ms, and a cold tile's 0.27 ms where they cost 1.5. The target of 0.1 ms can hold only for what is left beside them.
 
@@ -30,7 +30,7 @@ So a warm tile's bytes cost at least 0.2 ms, and a cold tile's 0.27 ms where the
 | change | its own gain |
 |---|---|
 | A job whose share of a node's reads exceeds an eighth of the machine's memory reads uncached ranges with `O_DIRECT` (`ScanTraits`, `DirectReads`). | The cold main job took 3.15 to 3.49 s, against 3.80 to 4.24, in five runs each. As one mean map, 2.56 to 2.71 against 3.14 to 3.33, in three. It also evicts nothing, which these runs do not count. |
-| Its buffers are huge pages. | The reading threads took 0.33 to 0.54 s, against 0.58 to 0.75, in runs that were not in turn. Pinning pages had been a quarter of their profile. |
+| Its buffers are huge pages. | The reading threads, with about 0.1 s of idle ones, took 0.33 to 0.54 s, against 0.58 to 0.75, in runs that were not in turn. Pinning pages had been a quarter of their profile. |
 | A large job's turn on a core lasts up to 16 ms and not 2, and its first has two tiles. | On the four nodes, virtual threads took 690 ms for 760, and sockets 438 for 486: medians of 11. That trial's first turn had up to four tiles, of calls that had about two. |
 | What a job's scans have in common is worked out once at a node. | Within the noise: 760 ms for 780 on virtual threads, and 486 for 452 on sockets. |
 | Ranges of up to 2 MiB. No streams or clocks in choosing the next tiles. Hand-written hashes of tiles. A rectangle's runs share its extent. | Not measured apart. The last three were about 6% of the real machines' samples outside the scan. |
@@ -56,7 +56,7 @@ Jobs that bypass the cache keep short turns, since a hundred waiting scans with 
 ## Wrong guesses
 
 - **That some part of a call is dear.** The profile is flat. Code that runs once between two scans finds the processor's caches cold, and mostly has not been optimised: one look-up in the index took about 50 µs.
-- **That packets are wasted.** A call takes about three with data, and two acknowledgements. Sending the trailers with the last reply was not built, since they mostly leave together already.
+- **That packets are wasted.** A call takes about three with data, and two acknowledgements. Sending the trailers with the last reply could save at most one of each, and was not built.
 - **That the copy from the mapping could go.** It is the first touch of the bytes, which the checksum would otherwise pay for, at about 0.15 ns a byte for a least 0.09.
 
 ## What is next
