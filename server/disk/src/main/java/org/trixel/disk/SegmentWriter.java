@@ -27,18 +27,24 @@ final class SegmentWriter {
         FileChannel create(Path file) throws IOException;
     }
 
+    /** Gives each new segment a number that is higher than any before. */
+    interface Numbers {
+        int next() throws IOException;
+    }
+
     private final SegmentFiles segments;
     private final Disk disk;
+    private final Numbers numbers;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
 
     private @Nullable FileChannel channel;
     private int segment;
     private long syncedLength;
 
-    SegmentWriter(SegmentFiles segments, Disk disk, int lastUsedSegment) {
+    SegmentWriter(SegmentFiles segments, Disk disk, Numbers numbers) {
         this.segments = segments;
         this.disk = disk;
-        this.segment = lastUsedSegment;
+        this.numbers = numbers;
     }
 
     /** The number of the segment that is being written, or was last. */
@@ -73,7 +79,7 @@ final class SegmentWriter {
         channel = null;
         syncedLength = 0;
         if (file != null) {
-            file.close();
+            segments.calls().run("write", 0, file::close);
         }
     }
 
@@ -83,8 +89,9 @@ final class SegmentWriter {
             closeSegment();
         }
         if (channel == null) {
-            channel = disk.create(segments.path(++segment));
-            DurableFiles.sync(segments.folder());
+            segment = numbers.next();
+            channel = segments.calls().call("write", 0, () -> disk.create(segments.path(segment)));
+            segments.calls().run("sync", 0, () -> DurableFiles.sync(segments.folder()));
         }
         return channel;
     }
@@ -129,9 +136,9 @@ final class SegmentWriter {
     private void abandon(Throwable failure) {
         try (FileChannel file = channel) {
             if (file != null && syncedLength == 0) {
-                Files.delete(segments.path(segment));
+                segments.calls().run("write", 0, () -> Files.delete(segments.path(segment)));
             } else if (file != null) {
-                file.truncate(syncedLength);
+                segments.calls().run("write", 0, () -> file.truncate(syncedLength));
             }
         } catch (IOException e) {
             failure.addSuppressed(e);

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,6 +36,7 @@ import org.trixel.protocol.security.TokenHashes;
  * One node's configuration, as read from its YAML file. {@code docs/operations.md} describes the file.
  *
  * @param dir where the node keeps its data, and nothing else
+ * @param disks the folders that share its pieces. If there are none, those lie in {@code dir} too.
  * @param listen the address that the node binds
  * @param repairMbit how much repair traffic the node's whole site may send to one other site, in Mbit/s
  * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
@@ -47,6 +49,7 @@ import org.trixel.protocol.security.TokenHashes;
 public record NodeConfig(
         String name,
         Path dir,
+        List<Path> disks,
         String listen,
         SeedMembers members,
         NodeCredentials credentials,
@@ -72,6 +75,7 @@ public record NodeConfig(
     record File(
             String name,
             String dir,
+            @Nullable List<String> disks,
             @Nullable String listen,
             String authority,
             String certificate,
@@ -115,6 +119,11 @@ public record NodeConfig(
         if (!(repairMbit > 0)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
         }
+        if (disks.stream()
+                .anyMatch(disk -> disks.stream().filter(disk::startsWith).count() > 1)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Two of 'disks' are the same folder, or one lies within the other.");
+        }
         SweepService.checkSweepAfter(sweepAfter);
         find(members, name);
     }
@@ -142,6 +151,7 @@ public record NodeConfig(
         return copy(
                 name,
                 dir,
+                disks,
                 listen,
                 new SeedMembers(members.initialMembers(), joined, members.weight()),
                 credentials,
@@ -153,6 +163,7 @@ public record NodeConfig(
             Member newcomer,
             double weight,
             Path itsDir,
+            List<Path> itsDisks,
             String itsListen,
             NodeCredentials itsCredentials,
             HttpSettings itsHttp) {
@@ -161,6 +172,7 @@ public record NodeConfig(
         return copy(
                 newcomer.name(),
                 itsDir,
+                itsDisks,
                 itsListen,
                 new SeedMembers(members.initialMembers(), joined, weight),
                 itsCredentials,
@@ -170,6 +182,7 @@ public record NodeConfig(
     private NodeConfig copy(
             String itsName,
             Path itsDir,
+            List<Path> itsDisks,
             String itsListen,
             SeedMembers itsMembers,
             NodeCredentials itsCredentials,
@@ -177,6 +190,7 @@ public record NodeConfig(
         return new NodeConfig(
                 itsName,
                 itsDir,
+                itsDisks,
                 itsListen,
                 itsMembers,
                 itsCredentials,
@@ -204,6 +218,7 @@ public record NodeConfig(
         return new NodeConfig(
                 required("name", file.name()),
                 folder.resolve(required("dir", file.dir())),
+                disksOf(file, folder),
                 Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
                 new SeedMembers(
                         new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
@@ -232,12 +247,26 @@ public record NodeConfig(
                         Optional.ofNullable(file.httpUrl())));
     }
 
+    private static List<Path> disksOf(File file, Path folder) {
+        List<Path> disks = new ArrayList<>();
+        for (String disk : Objects.requireNonNullElse(file.disks(), List.<String>of())) {
+            if (disk == null || disk.isBlank() || disk.lines().count() > 1) {
+                throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Each of 'disks' must be the path of a folder.");
+            }
+            disks.add(folder.resolve(disk).toAbsolutePath().normalize());
+        }
+        return List.copyOf(disks);
+    }
+
     public void write(Path path) throws IOException {
         DurableFiles.write(
                 path,
                 YAML.writeValueAsBytes(new File(
                         name,
                         dir.toString(),
+                        disks.isEmpty()
+                                ? null
+                                : disks.stream().map(Path::toString).toList(),
                         listen,
                         credentials.authority().toString(),
                         credentials.certificate().toString(),

@@ -29,6 +29,7 @@ import org.trixel.simulation.scenario.FourthSite;
 import org.trixel.simulation.scenario.Healing;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.LongStrays;
+import org.trixel.simulation.scenario.LostDisks;
 import org.trixel.simulation.scenario.MixedSizes;
 import org.trixel.simulation.scenario.NearCopies;
 import org.trixel.simulation.scenario.Outcome;
@@ -129,6 +130,7 @@ class SimulationTest {
             Map.entry("sizes", MixedSizes.class),
             Map.entry("strays", LongStrays.class),
             Map.entry("backups", BackupSchedules.class),
+            Map.entry("disks", LostDisks.class),
             Map.entry("wiped", WipedSite.class),
             Map.entry("near", NearCopies.class),
             Map.entry("healing", Healing.class));
@@ -177,6 +179,20 @@ class SimulationTest {
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains("ingests beside hung disks", "repair beside hung disks");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void aLostDiskVoidsWhatItsNodeHasSaidOfIt() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, LostDisks.class).play(seeds(System.getProperty("seeds", "1-12")), JVMS);
+
+        assertThat(outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.failure())
+                        .as("-Ddisks -Dreplay=%d", outcome.seed())
+                        .isEmpty())
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("disk lost before a receipt", "disks lost under receipts", "lost disks returned");
     }
 
     @Test

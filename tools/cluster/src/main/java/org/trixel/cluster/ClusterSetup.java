@@ -63,6 +63,7 @@ final class ClusterSetup {
             new NodeConfig(
                             name,
                             data,
+                            folder.diskFolders(name, spec.disks()),
                             EmulatorRoutes.LOOPBACK,
                             SeedMembers.of(federation),
                             credentials,
@@ -74,7 +75,7 @@ final class ClusterSetup {
                             allowSmall,
                             HttpSettings.onPort(httpPort))
                     .write(folder.configFile(name));
-            nodes.add(listing(folder, member).withHttpPort(httpPort));
+            nodes.add(listing(folder, spec, member).withHttpPort(httpPort));
         }
         // The nodes may be started by other means than ClusterProcesses, as in the training run.
         folder.bootstrapPermit(federation).grant();
@@ -105,6 +106,7 @@ final class ClusterSetup {
                 newcomer,
                 memberSettings.weight(),
                 folder.dataFolder(newcomer.name()),
+                folder.diskFolders(newcomer.name(), settings.spec().disks()),
                 model.listen(),
                 issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer),
                 HttpSettings.onPort(httpPort));
@@ -117,7 +119,7 @@ final class ClusterSetup {
                 folder,
                 new ClusterFolder.Settings(
                         settings.spec(), settings.federation().with(newcomer, MemberSettings.DEFAULT)),
-                clusterState.plus(listing(folder, newcomer).withHttpPort(httpPort)));
+                clusterState.plus(listing(folder, settings.spec(), newcomer).withHttpPort(httpPort)));
         return newcomer.name();
     }
 
@@ -129,14 +131,17 @@ final class ClusterSetup {
                 folder.secrets());
     }
 
-    private static LocalNode listing(ClusterFolder folder, Member member) {
+    private static LocalNode listing(ClusterFolder folder, ClusterSpec spec, Member member) {
         return new LocalNode(
                 member.name(),
                 member.site(),
                 0,
                 "https://" + EmulatorRoutes.LOOPBACK + ":" + member.port(),
                 null,
-                folder.dataFolder(member.name()).toString());
+                folder.dataFolder(member.name()).toString(),
+                folder.diskFolders(member.name(), spec.disks()).stream()
+                        .map(Path::toString)
+                        .toList());
     }
 
     private static void publish(ClusterFolder folder, ClusterFolder.Settings settings, ClusterState clusterState)

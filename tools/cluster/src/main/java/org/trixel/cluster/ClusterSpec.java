@@ -1,5 +1,6 @@
 package org.trixel.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.trixel.node.query.coordinator.JobLimits;
  *
  * @param heap each node's, as for {@code -Xmx}
  * @param processors that each node may use; 0 to let each site's nodes together fill the machine
+ * @param disks how many each node lists; 0 for none, which is not saved, so that an earlier release can read the file
  */
 public record ClusterSpec(
         int sites,
@@ -31,9 +33,11 @@ public record ClusterSpec(
         JobLimits limits,
         String heap,
         long sweepAfterMillis,
-        int processors) {
+        int processors,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int disks) {
     private static final List<String> SITE_NAMES = List.of("tallgrass", "fjordvik", "oakmere");
     private static final int MAX_NODES = 200;
+    private static final int MAX_DISKS = 64;
 
     public static final ClusterSpec DEFAULT = of(3, 5);
 
@@ -55,6 +59,10 @@ public record ClusterSpec(
         if (processors < 0) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A node cannot have %d processors.", processors);
         }
+        if (disks < 0 || disks > MAX_DISKS) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A node on this machine has up to %d disks, not %d.", MAX_DISKS, disks);
+        }
         SweepService.checkSweepAfter(Duration.ofMillis(sweepAfterMillis));
         wan.checkFits(sites);
     }
@@ -68,23 +76,24 @@ public record ClusterSpec(
                 JobLimits.DEFAULT,
                 "1g",
                 SweepService.DEFAULT_SWEEP_AFTER.toMillis(),
+                0,
                 0);
     }
 
     public ClusterSpec withTiling(Tiling other) {
-        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors);
+        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors, disks);
     }
 
     public ClusterSpec withWan(WanSpec other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors);
+        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors, disks);
     }
 
     public ClusterSpec withHeap(String other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis, processors);
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis, processors, disks);
     }
 
     public ClusterSpec withProcessors(int other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, other);
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, other, disks);
     }
 
     /** Names the nodes, and takes two ports for each. */

@@ -139,6 +139,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                     newcomer,
                     memberSettings.weight(),
                     model.dir(),
+                    model.disks(),
                     listenAddress(model, newcomer),
                     issue(newcomer, authority, own),
                     HttpSettings.DEFAULT);
@@ -261,6 +262,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         new NodeConfig(
                         member.name(),
                         data,
+                        List.of(),
                         "0.0.0.0",
                         SeedMembers.of(federation),
                         issue(member, authority, folder),

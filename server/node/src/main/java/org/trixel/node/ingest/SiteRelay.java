@@ -188,10 +188,10 @@ final class SiteRelay {
                 .forEach(piece -> byKey.put(
                         new PieceKey(batch, ModelWire.decode(piece.getTile())),
                         piece.getPiece().toByteArray()));
+        // It is signed first, so that it lapses if a disk is lost at any time after the pieces are written or found.
+        Receipt.Builder receipt = catalog.view().blankReceipt(network.self(), catalog.disk());
         pieces.put(batch, byKey);
-        return catalog.view()
-                .blankReceipt(network.self(), catalog.disk())
-                .setTiles(TileSetWire.encode(
+        return receipt.setTiles(TileSetWire.encode(
                         byKey.keySet().stream().map(PieceKey::tile).toList()))
                 .build();
     }

@@ -177,9 +177,18 @@ public final class Machine {
         incarnation = Long.toHexString(world.dice().next());
     }
 
-    private void boot() {
+    /** Loses one of so many disks, and its process goes on. Returns what brings that disk back. */
+    public Runnable loseOneDiskOf(int disks) {
+        return disk.loseShare(world.dice().between(0, disks - 1), disks, boots);
+    }
+
+    void countStart() {
         starts++;
         boots++;
+    }
+
+    private void boot() {
+        countStart();
         Host process = new Host(world, member.name(), member.site());
         host = process;
         process.start(() -> assemble(process));

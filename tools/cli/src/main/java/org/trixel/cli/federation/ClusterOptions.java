@@ -64,6 +64,9 @@ public final class ClusterOptions {
             description = "Each node's (default: enough to fill the machine).")
     Optional<Integer> processors = Optional.empty();
 
+    @Option(names = "--disks", paramLabel = "N", description = "Gives each node so many folders that share its pieces.")
+    Optional<Integer> disks = Optional.empty();
+
     @Option(names = "--max-result-bytes", paramLabel = "N", description = "Refuses jobs with a larger result.")
     Optional<Long> maxResultBytes = Optional.empty();
 
@@ -95,6 +98,7 @@ public final class ClusterOptions {
                         maxCrossSiteBytes.orElse(base.limits().crossSiteBytes())),
                 heap.orElse(base.heap()),
                 sweepAfter.map(Duration::toMillis).orElse(base.sweepAfterMillis()),
-                processors.orElse(base.processors()));
+                processors.orElse(base.processors()),
+                disks.orElse(base.disks()));
     }
 }

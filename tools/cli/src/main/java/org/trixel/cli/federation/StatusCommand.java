@@ -13,6 +13,7 @@ import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.MembersClient;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.v1.DiskStatus;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
@@ -66,6 +67,14 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
         }
     }
 
+    /** @param state "ok", "full" or "failed" */
+    record DiskRow(String path, String state, long bytesStored, String fault) {
+        static DiskRow of(DiskStatus disk) {
+            String state = !disk.getFault().isEmpty() ? "failed" : disk.getFull() ? "full" : "ok";
+            return new DiskRow(disk.getPath(), state, disk.getBytesStored(), disk.getFault());
+        }
+    }
+
     record NodeRow(
             String name,
             String site,
@@ -83,6 +92,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
             long bytesStored,
             boolean diskFull,
             String diskFault,
+            List<DiskRow> disks,
             Repaired repaired,
             @Nullable Long scrubAgeSeconds,
             String vectorLoops) {
@@ -104,6 +114,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
                     node.getBytesStored(),
                     node.getDiskFull(),
                     node.getDiskFault(),
+                    node.getDisksList().stream().map(DiskRow::of).toList(),
                     new Repaired(
                             node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()),
                     node.hasScrubAgeSeconds() ? node.getScrubAgeSeconds() : null,
@@ -233,6 +244,15 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
                     .collect(Collectors.joining());
         }
 
+        private String describeLostDisks() {
+            return nodes.stream()
+                    .flatMap(node -> node.disks().stream()
+                            .filter(disk -> !disk.fault().isEmpty())
+                            .map(disk -> "%s does without its FAILED DISK %s: %s.\n\n"
+                                    .formatted(node.name(), disk.path(), disk.fault())))
+                    .collect(Collectors.joining());
+        }
+
         private String describeNodes() {
             String full = disksFull == 0 ? "" : "; %d with a FULL DISK, which takes no more data".formatted(disksFull);
             return nodesUp + " up, " + nodesDown + " down" + full;
@@ -243,7 +263,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
                     new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "WEIGHT", "SLOTS", "STATE", "STORED")));
             nodes.forEach(node -> rows.add(node.cells()));
             return HumanFormat.table(rows) + "\n\n"
-                    + describeDiskFaults() + describeWaits()
+                    + describeDiskFaults() + describeLostDisks() + describeWaits()
                     + HumanFormat.table(List.of(
                             List.of("version", version + (catalogAvailable ? "" : UNAVAILABLE)),
                             List.of("nodes", describeNodes()),
