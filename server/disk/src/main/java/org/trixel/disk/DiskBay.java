@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.trixel.model.error.TrixelException;
 
 /**
  * The failure detector and state machine of one listed path. One thread probes the disk there, or tries to bring it into
@@ -50,6 +49,10 @@ final class DiskBay {
     private @Nullable Volume volume;
     private String fault = "";
     private CompletableFuture<Boolean> settled = new CompletableFuture<>();
+
+    /** Whether pieces have gone out of use unannounced. A disk's pieces count even while it is on its way back. */
+    private boolean mayHaveCounted;
+
     private int probesOut;
     private int penalty;
     private volatile boolean isClosed;
@@ -82,11 +85,16 @@ final class DiskBay {
 
     /** Makes its segments unknown until they have been compared with the index again. That is no loss. */
     synchronized void recoverAgain() {
-        if (volume != null) {
-            volume.files().abandon();
-        }
+        abandon();
         if (fault.isEmpty() && settled.isDone()) {
             settled = new CompletableFuture<>();
+        }
+    }
+
+    private synchronized void abandon() {
+        if (volume != null && !volume.isLost()) {
+            volume.files().abandon();
+            mayHaveCounted |= volume.bytesStored() > 0;
         }
     }
 
@@ -146,7 +154,7 @@ final class DiskBay {
             errorsInARow = 0;
         } catch (MountedDisk.Unfit e) {
             fail(String.valueOf(e.getMessage()));
-        } catch (IOException | UncheckedIOException | TrixelException | OutOfMemoryError e) {
+        } catch (IOException | RuntimeException | Error e) {
             if (inUse == null || ++errorsInARow >= MAX_ERRORS_IN_A_ROW) {
                 fail("it gives errors (%s)".formatted(e));
             }
@@ -183,13 +191,10 @@ final class DiskBay {
         boolean isNews;
         boolean isLoss;
         synchronized (this) {
-            Volume its = volume;
+            abandon();
             isNews = fault.isEmpty();
-            // One that fails on its way back may have had its pieces counted already.
-            isLoss = isNews || (its != null && !its.isLost() && its.bytesStored() > 0);
-            if (its != null) {
-                its.files().abandon();
-            }
+            isLoss = isNews || mayHaveCounted;
+            mayHaveCounted = false;
             if (isLoss) {
                 probesOut = penalty;
                 penalty = Math.min(MAX_PROBES_OUT, 2 * penalty + 1);

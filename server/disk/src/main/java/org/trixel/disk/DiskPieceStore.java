@@ -122,7 +122,7 @@ public final class DiskPieceStore implements PieceStore {
         Volume home = new Volume(segments, new SegmentWriter(segments, disk, roster), room, segmentBytes, () -> {});
         resources.register(home::close);
         segments.list().forEach(segments::noteLength);
-        this.volumes = new Volumes(home, !settings.listed().paths().isEmpty());
+        this.volumes = new Volumes(home, !settings.listed().paths().isEmpty(), this::announceLoss);
         this.inventory = new SegmentInventory(folder.resolve("index"), volumes, freeSpace);
         resources.register(inventory::close);
         loadIndex();
@@ -134,8 +134,7 @@ public final class DiskPieceStore implements PieceStore {
         this.bays = new DiskBays(settings, new DiskRecovery(volumes, inventory, queue, roster), new DiskBay.Events() {
             @Override
             public void lost() {
-                announceRebuilt();
-                listeners.forEach(Listener::lostDisk);
+                announceLoss();
             }
 
             @Override
@@ -364,6 +363,11 @@ public final class DiskPieceStore implements PieceStore {
 
     private void announceRebuilt() {
         listeners.forEach(Listener::rebuilt);
+    }
+
+    private void announceLoss() {
+        announceRebuilt();
+        listeners.forEach(Listener::lostDisk);
     }
 
     private static UUID ingestOf(PieceKey key) {

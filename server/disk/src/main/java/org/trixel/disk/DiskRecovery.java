@@ -53,6 +53,7 @@ record DiskRecovery(Volumes volumes, SegmentInventory inventory, GroupCommitQueu
             inventory.addListed(latest, indexedLengths);
         }
         volume.files().noteLength(segment, length);
+        volumes.announceIfLost(List.of(volume));
         return true;
     }
 

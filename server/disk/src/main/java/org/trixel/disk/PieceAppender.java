@@ -78,6 +78,7 @@ final class PieceAppender {
                 .filter(volume -> volume.segment() < floor || volume.hasFilledSegment())
                 .forEach(PieceAppender::closeSegment);
         List<RecordHeader> written = new ArrayList<>();
+        List<Volume> used = new ArrayList<>();
         IOException failure = new IOException("none of its disks works");
         while (!left.isEmpty()) {
             if (candidates.isEmpty()) {
@@ -90,6 +91,7 @@ final class PieceAppender {
                 List<Map.Entry<PieceKey, byte[]>> share = shares.getOrDefault(write.getKey(), List.of());
                 try {
                     written.addAll(DiskThreads.await(write.getValue()));
+                    used.add(write.getKey());
                     share.forEach(piece -> left.remove(piece.getKey()));
                 } catch (IOException | RuntimeException | Error e) {
                     failure = new IOException(e.getMessage(), e);
@@ -107,6 +109,7 @@ final class PieceAppender {
         written.forEach(record ->
                 ends.merge(record.location().segment(), record.location().end(), Math::max));
         inventory.addListed(written, ends);
+        volumes.announceIfLost(used);
     }
 
     private static void closeSegment(Volume volume) {

@@ -35,7 +35,9 @@ final class SegmentWriter {
     private final SegmentFiles segments;
     private final Disk disk;
     private final Numbers numbers;
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
+
+    /** Allocated at the first write, since a failed disk gets a new writer at each try. */
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     private @Nullable FileChannel channel;
     private int segment;
@@ -99,7 +101,7 @@ final class SegmentWriter {
     private List<RecordHeader> write(FileChannel file, List<Map.Entry<PieceKey, byte[]>> pieces) throws IOException {
         List<RecordHeader> headers = new ArrayList<>(pieces.size());
         long offset = syncedLength;
-        buffer.clear();
+        buffer = buffer.isDirect() ? buffer.clear() : ByteBuffer.allocateDirect(1 << 20);
         for (Map.Entry<PieceKey, byte[]> entry : pieces) {
             byte[] piece = entry.getValue();
             RecordLocation location = new RecordLocation(segment, offset, piece.length);

@@ -1,5 +1,6 @@
 package org.trixel.disk;
 
+import java.util.Collection;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -13,10 +14,13 @@ import java.util.stream.Stream;
 final class Volumes {
     private final Volume home;
     private final boolean areListed;
+    private final Runnable onLoss;
     private final List<Volume> listed = new CopyOnWriteArrayList<>();
     private final List<Volume> recovered = new CopyOnWriteArrayList<>();
 
-    Volumes(Volume home, boolean areListed) {
+    /** @param onLoss as {@link DiskBay.Events#lost} */
+    Volumes(Volume home, boolean areListed, Runnable onLoss) {
+        this.onLoss = onLoss;
         this.home = home;
         this.areListed = areListed;
     }
@@ -48,6 +52,16 @@ final class Volumes {
     /** The listed disks that work, and whose segments are all known, in the order of their paths. */
     List<Volume> working() {
         return recovered.stream().filter(volume -> !volume.isLost()).toList();
+    }
+
+    /**
+     * For after the index has been pointed at some volumes. If one is lost by now, that may have been announced while
+     * its pieces were still found at their former places.
+     */
+    void announceIfLost(Collection<Volume> pointedAt) {
+        if (pointedAt.stream().anyMatch(Volume::isLost)) {
+            onLoss.run();
+        }
     }
 
     List<Volume> all() {

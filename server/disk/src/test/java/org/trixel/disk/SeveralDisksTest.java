@@ -15,6 +15,8 @@ import static org.trixel.disk.NumberedPieces.bytes;
 import static org.trixel.disk.NumberedPieces.key;
 import static org.trixel.disk.NumberedPieces.put;
 
+import org.trixel.model.tile.PieceKey;
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +87,7 @@ class SeveralDisksTest {
             // Perhaps before it is noticed.
             put(store, PIECES, PIECES + 10);
             awaitState(store, 1, FAILED);
-            await(() -> shelf.losses.get() == 1);
+            await(() -> shelf.losses.get() > 0);
             lost = missing(store, PIECES);
             assertThat(lost.stream()
                             .mapToLong(number -> RecordHeader.BYTES + bytes(number).length)
@@ -182,6 +184,30 @@ class SeveralDisksTest {
             assertHolds(store, 0, 2);
             IntStream.range(2, 10)
                     .forEach(number -> assertThat(read(store, number)).isEqualTo(bytes(-number)));
+        }
+    }
+
+    @Test
+    void aLossIsAnnouncedAgainIfAPieceMovesToTheLostDiskAfterwards() throws IOException {
+        try (PieceStore store = shelf.open(2)) {
+            store.put(Map.of(key(0), new byte[100]));
+            long before = store.disks().get(1).bytesStored();
+            shelf.noticesHangs = false;
+            shelf.hang(0, "write");
+            Map<PieceKey, byte[]> pieces = new LinkedHashMap<>();
+            // The first goes to the second disk, which has had less, and the other to the disk that hangs.
+            pieces.put(key(0), new byte[200]);
+            pieces.put(key(1), new byte[100]);
+            var putting = CompletableFuture.runAsync(
+                    () -> store.put(pieces), work -> Thread.ofVirtual().start(work));
+            await(() -> shelf.callsHeld.get() > 0 && store.disks().get(1).bytesStored() > before);
+            shelf.unmount(1);
+            await(() -> shelf.losses.get() == 1);
+            assertThat(store.has(key(0))).isTrue();
+
+            shelf.thaw();
+            putting.join();
+            assertThat(shelf.losses).hasValue(store.has(key(0)) ? 1 : 2);
         }
     }
 
