@@ -82,3 +82,5 @@ Coverage that the earlier checks missed is back:
 - `faults/test_long_tiles.py` joins two sizes through a missed write, a wipe and the loss of most of a site. `OneSitePolicyTest` covers a long driver with a base partner.
 
 **To look for more,** make `StragglerDetector.isInTail` and `OutstandingRequests.mayHedge` return true in a scratch build, or have `OwnFitness` find one node slow, and run the tests that count something.
+After the fixes, 58 cases passed once each with every hedge fired and half the nodes' scans 300 ms late. For 25 of them, verdicts also came and went every 3 s.
+No node was found slow by itself in any other run, under a load of 15 to 90 on 32 cores. `hostile/`, the tests of disks and routes, and the part `timed` were not tried.
