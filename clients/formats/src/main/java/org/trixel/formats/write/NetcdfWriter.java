@@ -4,14 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultTable;
@@ -30,13 +24,14 @@ final class NetcdfWriter implements TableWriter {
     private static final long MAX_FIXED_BYTES = Integer.MAX_VALUE;
 
     private static final long MAX_RECORD_BYTES = (1L << 32) - 4;
-    private static final int BUFFER_BYTES = 1 << 20;
 
-    /** Left to itself, the system may keep gigabytes unwritten until the sync at the end, and the disk would idle. */
-    private static final long BYTES_BETWEEN_SYNCS = 64 << 20;
+    /** A smaller file stays in the page cache, for whoever reads it next. */
+    private static final long CACHED_BYTES = 32 << 20;
 
-    private final FileChannel file;
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    /** Values are judged so many at a time, for whether they may be left as a hole. */
+    private static final int GROUPS_AT_ONCE = 1 << 17;
+
+    private final WriteBehind file;
     /** A file without records is treated as having one, with no coordinate. */
     private final long groupsPerRecord;
 
@@ -46,8 +41,6 @@ final class NetcdfWriter implements TableWriter {
     private final long recordBytes;
     private final long firstValueAt;
     private long written;
-    private long unsyncedBytes;
-    private CompletableFuture<Void> syncs = CompletableFuture.completedFuture(null);
 
     private NetcdfWriter(Path path, ResultTable table, boolean hasRecords) throws IOException {
         int records = hasRecords ? table.dimensions().getFirst().length() : 1;
@@ -59,7 +52,8 @@ final class NetcdfWriter implements TableWriter {
                 + groupsPerRecord * Double.BYTES * table.entries().size();
         this.firstValueAt = Files.size(path) - records * recordBytes + coordinateBytes;
         checkState(firstValueAt > 0, "The library left no room for the values");
-        this.file = FileChannel.open(path, StandardOpenOption.WRITE);
+        this.file = new WriteBehind(
+                new DirectFile(path, CACHED_BYTES), table.entries().size(), records * recordBytes);
     }
 
     static NetcdfWriter open(Path path, ResultTable table) throws IOException {
@@ -81,18 +75,16 @@ final class NetcdfWriter implements TableWriter {
         written += values[0].length - from;
     }
 
-    /** As {@link #append}, but at any group, in any order. */
+    /** As {@link #append}, but at any group, in any order, and once for each. */
     void writeAt(long firstGroup, double[][] values, int from) throws IOException {
         for (int next = from; next < values[0].length; ) {
             long group = firstGroup + next - from;
             long inRecord = group % groupsPerRecord;
-            int count = (int) Math.min(
-                    groupsPerRecord - inRecord, Math.min(values[0].length - next, BUFFER_BYTES / Double.BYTES));
+            int count = (int) Math.min(groupsPerRecord - inRecord, Math.min(values[0].length - next, GROUPS_AT_ONCE));
             long record = firstValueAt + group / groupsPerRecord * recordBytes;
             for (int entry = 0; entry < values.length; entry++) {
                 if (!isHole || !areZeros(values[entry], next, count)) {
-                    buffer.clear().limit(count * Double.BYTES).asDoubleBuffer().put(values[entry], next, count);
-                    writeBufferAt(record + (entry * groupsPerRecord + inRecord) * Double.BYTES);
+                    file.put(record + (entry * groupsPerRecord + inRecord) * Double.BYTES, values[entry], next, count);
                 }
             }
             next += count;
@@ -110,39 +102,13 @@ final class NetcdfWriter implements TableWriter {
 
     @Override
     public void finish() throws IOException {
-        try {
-            // The system reports a failed write only once, so a later sync would not.
-            syncs.get();
-        } catch (ExecutionException e) {
-            throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
-        } catch (InterruptedException e) {
-            throw TrixelException.interrupted();
-        }
+        file.finish();
         close();
     }
 
     @Override
     public void close() throws IOException {
         file.close();
-    }
-
-    private void writeBufferAt(long position) throws IOException {
-        while (buffer.hasRemaining()) {
-            file.write(buffer, position + buffer.position());
-        }
-        unsyncedBytes += buffer.limit();
-        if (unsyncedBytes >= BYTES_BETWEEN_SYNCS && syncs.isDone()) {
-            unsyncedBytes = 0;
-            syncs = syncs.thenRunAsync(this::sync, Thread::startVirtualThread);
-        }
-    }
-
-    private void sync() {
-        try {
-            file.force(false);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
-        }
     }
 
     private static void checkFits(Path path, ResultTable table) throws IOException {
