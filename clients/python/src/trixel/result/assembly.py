@@ -19,6 +19,7 @@ from trixel.result.header import Header, Values
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
 
 _WRITERS = min(8, os.cpu_count() or 1)
+_KEPT_BYTES = 16 << 20
 
 
 class Table(Protocol):
@@ -63,6 +64,9 @@ class Assembly(ExitStack):
         self._room = threading.Semaphore(2 * _WRITERS)
         self._failure: BaseException | None = None
         self.callback(self._writers.shutdown)
+        # Once glibc has freed this much at once, it keeps smaller buffers for the next batch. Otherwise each batch
+        # faults in fresh pages, which was half of the kernel's time (journal/decisions/direct-result-files.md).
+        np.empty(_KEPT_BYTES, np.uint8)
 
     def begin(self, layout: LayoutProto) -> None:
         if is_sparse(layout):

@@ -71,8 +71,15 @@ def _unpacked(packed: list[bytes], packing: int | None, sizes: list[int]) -> Val
     if packing == BlockProto.ZSTD:
         return np.frombuffer(plain, "<f8")
     planes = list(_cut(memoryview(plain), [size for size in sizes for _ in range(4)]))
-    by_byte = [np.frombuffer(b"".join(planes[byte::4]), np.uint8) for byte in range(4)]
-    return np.stack(by_byte, axis=1).view("<i4").astype("<f8")
+    return _interleaved([planes[byte::4] for byte in range(4)]).view("<i4").astype("<f8")
+
+
+def _interleaved(planes: Sequence[Sequence[bytes | memoryview]]) -> NDArray[np.uint8]:
+    """A row for each number, from the parts of each byte plane. A plain copy would loop along those short rows."""
+    by_byte = np.frombuffer(b"".join(itertools.chain(*planes)), np.uint8).reshape(len(planes), -1)
+    numbers = np.empty(by_byte.shape[::-1], np.uint8)
+    np.positive(by_byte, out=numbers.T)
+    return numbers
 
 
 def _float_planes(packed: list[bytes], sizes: list[int]) -> tuple[Values, list[int]]:
@@ -90,10 +97,11 @@ def _float_planes(packed: list[bytes], sizes: list[int]) -> tuple[Values, list[i
         divisors.append(divisor)
         for plane, part in zip(planes, [bytes(count)] * (8 - width) + own, strict=True):
             plane.append(part)
-    numbers = np.stack([np.frombuffer(b"".join(plane), np.uint8) for plane in planes], axis=1).view("<f8")
+    numbers = _interleaved(planes).view("<f8")
     values = np.zeros(sum(sizes), "<f8")
     values[_set_bits(stored, sizes)] = numbers[:, 0]
-    values[_set_bits(missing, sizes)] = np.nan
+    if (marks := b"".join(missing)) != bytes(len(marks)):
+        values[_set_bits(missing, sizes)] = np.nan
     return values, divisors
 
 

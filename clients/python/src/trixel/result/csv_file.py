@@ -4,6 +4,8 @@ import itertools
 import math
 import re
 from collections.abc import Iterator, Mapping
+from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -25,11 +27,12 @@ _NEEDS_QUOTES = re.compile(r'[",\r\n]')
 def copy_as_csv(table: NetcdfTable, path: Path) -> None:
     header = table.header
     labels = _labels(header)
-    with path.open("w", encoding="utf-8", newline="") as file:
+    cuts = partial(boxes, header.shape, _VALUES_AT_ONCE // len(header.entries))
+    with path.open("w", encoding="utf-8", newline="") as file, closing(table.read(cuts())) as parts:
         file.write(",".join([*labels, *header.entries]) + "\n")
-        for box in boxes(header.shape, _VALUES_AT_ONCE // len(header.entries)):
+        for box, values in zip(cuts(), parts, strict=True):
             columns: list[Any] = [each[box] for each in labels.values()]
-            for numbers in _numbers(table.read(box), header):
+            for numbers in _numbers(values, header):
                 columns += [numbers, np.array(",", object)]
             columns[-1] = np.array("\n", object)
             file.write("".join(np.stack(np.broadcast_arrays(*columns), axis=-1).ravel().tolist()))

@@ -26,9 +26,8 @@ def result_file(path: Path) -> Iterator[Assembly]:
     try:
         with tempfile.TemporaryDirectory(prefix=".trixel-", dir=path.parent) as scratch:
             whole = Path(scratch, "result" + path.suffix)
-            with _table_at(whole) as table, Assembly(slabs := SlabTable(table), scratch) as assembly:
+            with _table_at(whole) as table, Assembly(table, scratch) as assembly:
                 yield assembly
-                slabs.finish()
             if whole.is_dir() and path.exists():
                 path.rename(Path(scratch, "replaced"))
             whole.replace(path)
@@ -43,7 +42,8 @@ def _table_at(path: Path) -> Iterator[Table]:
         # It takes longer to import than all the rest of this package.
         from trixel.result.zarr_store import ZarrTable
 
-        yield ZarrTable(path)
+        yield (slabs := SlabTable(ZarrTable(path)))
+        slabs.finish()
         return
     with closing(NetcdfTable(path.with_suffix(".nc"))) as table:
         yield table

@@ -1,6 +1,9 @@
 """A NetCDF file that takes a result's groups in any order."""
 
-from collections.abc import Sequence
+import math
+import mmap
+import secrets
+from collections.abc import Generator, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +12,7 @@ import numpy as np
 import xarray as xr
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
-from trixel.boxes import parts_of
+from trixel.result.direct_file import DirectFile
 from trixel.result.header import Header, Values
 
 # The NetCDF library crashes if two threads call it at once, even for different files. xarray calls it too.
@@ -17,14 +20,22 @@ _LIBRARY = NETCDF4_PYTHON_LOCK
 
 
 class NetcdfTable:
+    """The library writes the header and the coordinates, and leaves contiguous room for each entry.
+
+    The values go straight there, since the library would take them from one thread at a time, into the page cache.
+    """
+
     def __init__(self, path: Path) -> None:
-        with _LIBRARY:
-            self._file = netCDF4.Dataset(path, "w")
+        self._path = path
+        self._values: DirectFile | None = None
 
     def begin(self, header: Header) -> None:
         self.header = header
-        with _LIBRARY:
+        with _LIBRARY, netCDF4.Dataset(self._path, "w") as self._file:
             self._write_header(header)
+            marks = [self._mark_end(name) for name in header.entries if all(header.shape)]
+        self._starts = _starts_of(self._path, marks, 8 * math.prod(header.shape))
+        self._values = DirectFile(self._path)
 
     def _write_header(self, header: Header) -> None:
         self._file.setncatts(header.attributes)
@@ -35,28 +46,54 @@ class NetcdfTable:
             self._define(name, kind, coordinate.dims, coordinate.attrs)[...] = coordinate.values
         # Every value will be written, so filling the file first would only double the work.
         self._file.set_fill_off()
-        self._entries = [
-            self._define(name, np.float64, tuple(header.sizes), attrs, np.nan) for name, attrs in header.entries.items()
-        ]
+        for name, attributes in header.entries.items():
+            self._define(name, np.float64, tuple(header.sizes), attributes, np.nan)
+
+    def _mark_end(self, name: str) -> bytes:
+        """The library does not tell where it puts a variable, so its last value is a random one, until it is written."""
+        variable = self._file.variables[name]
+        assert variable.chunking() == "contiguous"
+        mark = np.float64(1 + secrets.randbits(52) / 2**52)
+        variable[tuple(length - 1 for length in variable.shape) or ...] = mark
+        return mark.tobytes()
 
     def write(self, first_group: int, entries: Sequence[Values]) -> None:
-        for box, parts in parts_of(self.header.shape, first_group, entries):
-            with _LIBRARY:
-                for variable, values in zip(self._entries, parts, strict=True):
-                    variable[box] = values
+        assert self._values
+        for start, values in zip(self._starts, entries, strict=True):
+            self._values.write(start + 8 * first_group, np.ascontiguousarray(values, np.float64).view(np.uint8))
 
-    def read(self, box: tuple[slice, ...]) -> dict[str, Values]:
+    def read(self, boxes: Iterable[tuple[slice, ...]]) -> Generator[dict[str, Values]]:
+        """Once all has been written."""
         with _LIBRARY:
-            return {
-                name: variable[box or ...] for name, variable in zip(self.header.entries, self._entries, strict=True)
-            }
+            file = netCDF4.Dataset(self._path)
+            file.set_auto_maskandscale(False)
+        try:
+            for box in boxes:
+                with _LIBRARY:
+                    values = {name: file.variables[name][box or ...] for name in self.header.entries}
+                yield values
+        finally:
+            with _LIBRARY:
+                file.close()
 
     def close(self) -> None:
-        with _LIBRARY:
-            self._file.close()
+        if self._values:
+            self._values.close()
 
     def _define(self, name: str, kind: Any, dimensions: Any, attributes: Any, fill: float | None = None) -> Any:
         variable = self._file.createVariable(name, kind, dimensions, fill_value=fill)
         variable.setncatts(attributes)
         variable.set_auto_maskandscale(False)
         return variable
+
+
+def _starts_of(path: Path, marks: list[bytes], size: int) -> list[int]:
+    """Large variables lie in the order of their marks, so a search from the end reads next to nothing of them."""
+    starts: list[int] = []
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        for mark in reversed(marks):
+            at = content.rfind(mark, 0, starts[-1] if starts else len(content))
+            starts.append((at if at >= 0 else content.rfind(mark)) + len(mark) - size)
+            if starts[-1] <= 0:
+                raise OSError("the NetCDF library has left no room for the values")
+    return starts[::-1]

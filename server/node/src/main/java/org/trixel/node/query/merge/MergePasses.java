@@ -39,6 +39,9 @@ final class MergePasses {
     /** Blocks are finished side by side, and the first is on its way while later ones are made. */
     private static final int GROUPS_A_BLOCK = 16_384;
 
+    /** Among many chunks that gains nothing, and each message costs every node on its way, and the client. */
+    private static final int GROUPS_A_BLOCK_AMONG_MANY = 32_768;
+
     /** A band has a block for each period, which must be worth a message. */
     private static final int MIN_BAND_GROUPS = 4096;
 
@@ -123,7 +126,9 @@ final class MergePasses {
                 new Pass(merge, open, blockSender).run(tiles);
             } while (!merge.needsOnePass() && cpu.compute(share, () -> account.call(merge::nextPass)));
             if (bands.isEmpty()) {
-                onCoreIf(chunk.isSparse(), () -> merge.finish(GROUPS_A_BLOCK))
+                int groups =
+                        order.plan().hasFewChunks() || chunk.isSparse() ? GROUPS_A_BLOCK : GROUPS_A_BLOCK_AMONG_MANY;
+                onCoreIf(chunk.isSparse(), () -> merge.finish(groups))
                         .forEach(block -> finish(List.of(block), blockSender));
             }
             checkState(open.isEmpty(), "A band is still open after its last tile");
