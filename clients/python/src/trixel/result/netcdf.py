@@ -50,7 +50,7 @@ class NetcdfTable:
             self._define(name, np.float64, tuple(header.sizes), attributes, np.nan)
 
     def _mark_end(self, name: str) -> bytes:
-        """The library does not tell where it puts a variable, so its last value is a random one, until it is written."""
+        """The library does not tell where it puts a variable, so its last value is at first a random one."""
         variable = self._file.variables[name]
         assert variable.chunking() == "contiguous"
         mark = np.float64(1 + secrets.randbits(52) / 2**52)
