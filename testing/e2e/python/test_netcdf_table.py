@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from trixel.result.direct_file import DirectFile
+from trixel.result import drop_behind
 from trixel.result.header import Header
 from trixel.result.netcdf import NetcdfTable
 
@@ -39,20 +39,19 @@ def test_each_value_is_read_where_it_was_written(tmp_path, shape, entries):
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "a.nc"), xr.Dataset(expected, coordinates, {"title": "a"}))
 
 
-@pytest.mark.parametrize("system", ["allows", "refuses", "lacks"])
-def test_large_writes_change_just_their_own_bytes(tmp_path, monkeypatch, system):
+def test_pages_are_dropped_once_synced_and_keep_their_bytes(tmp_path, monkeypatch):
     random = np.random.default_rng(1)
-    before, after = random.integers(0, 256, (2, 20_000_003), np.uint8)
-    (path := tmp_path / "file").write_bytes(before)
-    written = pieces(random, len(before), 9)[1:]
-    if system == "lacks":
-        monkeypatch.delattr(os, "O_DIRECT", raising=False)
+    content = random.bytes(3_000_003)
+    (path := tmp_path / "file").touch()
+    written, calls, advise = pieces(random, len(content), 40), [], os.posix_fadvise
+    monkeypatch.setattr(drop_behind, "_BYTES_BETWEEN_SYNCS", 200_000)
+    monkeypatch.setattr(os, "fsync", lambda _: calls.append("sync"))
+    monkeypatch.setattr(os, "posix_fadvise", lambda *a: (calls.append([a[1], a[1] + a[2]]), advise(*a)))
 
-    with closing(DirectFile(path, cached_bytes=0)) as file, ThreadPoolExecutor(3) as threads:
-        if system == "refuses":
-            path = path.rename(tmp_path / "moved")
-        list(threads.map(lambda piece: file.write(piece[0], after[slice(*piece)]), written))
+    with closing(drop_behind.DropBehindFile(path)) as file, ThreadPoolExecutor(3) as threads:
+        list(threads.map(lambda piece: file.write(piece[0], memoryview(content)[slice(*piece)]), written))
 
-    for start, end in written:
-        before[start:end] = after[start:end]
-    assert np.array_equal(np.fromfile(path, np.uint8), before)
+    assert path.read_bytes() == content
+    assert calls[0] == "sync"
+    assert (dropped := [call for call in calls if call != "sync"])
+    assert all(piece in written for piece in dropped)

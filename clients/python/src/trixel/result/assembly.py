@@ -65,7 +65,7 @@ class Assembly(ExitStack):
         self._failure: BaseException | None = None
         self.callback(self._writers.shutdown)
         # Once glibc has freed this much at once, it keeps smaller buffers for the next batch. Otherwise each batch
-        # faults in fresh pages, which was half of the kernel's time (journal/decisions/direct-result-files.md).
+        # faults in fresh pages, which was half of the kernel's time (journal/decisions/drop-behind.md).
         np.empty(_KEPT_BYTES, np.uint8)
 
     def begin(self, layout: LayoutProto) -> None:

@@ -12,7 +12,7 @@ import numpy as np
 import xarray as xr
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
-from trixel.result.direct_file import DirectFile
+from trixel.result.drop_behind import DropBehindFile
 from trixel.result.header import Header, Values
 
 # The NetCDF library crashes if two threads call it at once, even for different files. xarray calls it too.
@@ -22,12 +22,12 @@ _LIBRARY = NETCDF4_PYTHON_LOCK
 class NetcdfTable:
     """The library writes the header and the coordinates, and leaves contiguous room for each entry.
 
-    The values go straight there, since the library would take them from one thread at a time, into the page cache.
+    The values go straight there, since the library is slow for each write, and would fill the page cache.
     """
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._values: DirectFile | None = None
+        self._values: DropBehindFile | None = None
 
     def begin(self, header: Header) -> None:
         self.header = header
@@ -35,7 +35,7 @@ class NetcdfTable:
             self._write_header(header)
             marks = [self._mark_end(name) for name in header.entries if all(header.shape)]
         self._starts = _starts_of(self._path, marks, 8 * math.prod(header.shape))
-        self._values = DirectFile(self._path)
+        self._values = DropBehindFile(self._path)
 
     def _write_header(self, header: Header) -> None:
         self._file.setncatts(header.attributes)
@@ -60,7 +60,7 @@ class NetcdfTable:
     def write(self, first_group: int, entries: Sequence[Values]) -> None:
         assert self._values
         for start, values in zip(self._starts, entries, strict=True):
-            self._values.write(start + 8 * first_group, np.ascontiguousarray(values, np.float64).view(np.uint8))
+            self._values.write(start + 8 * first_group, np.ascontiguousarray(values, np.float64).view(np.uint8).data)
 
     def read(self, boxes: Iterable[tuple[slice, ...]]) -> Generator[dict[str, Values]]:
         """Once all has been written."""

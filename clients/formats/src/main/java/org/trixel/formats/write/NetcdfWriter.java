@@ -4,8 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultTable;
@@ -24,14 +27,11 @@ final class NetcdfWriter implements TableWriter {
     private static final long MAX_FIXED_BYTES = Integer.MAX_VALUE;
 
     private static final long MAX_RECORD_BYTES = (1L << 32) - 4;
+    private static final int BUFFER_BYTES = 1 << 20;
 
-    /** A smaller file stays in the page cache, for whoever reads it next. */
-    private static final long CACHED_BYTES = 32 << 20;
-
-    /** Values are judged so many at a time, for whether they may be left as a hole. */
-    private static final int GROUPS_AT_ONCE = 1 << 17;
-
-    private final WriteBehind file;
+    private final FileChannel file;
+    private final DropBehind dropBehind;
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     /** A file without records is treated as having one, with no coordinate. */
     private final long groupsPerRecord;
 
@@ -52,8 +52,8 @@ final class NetcdfWriter implements TableWriter {
                 + groupsPerRecord * Double.BYTES * table.entries().size();
         this.firstValueAt = Files.size(path) - records * recordBytes + coordinateBytes;
         checkState(firstValueAt > 0, "The library left no room for the values");
-        this.file = new WriteBehind(
-                new DirectFile(path, CACHED_BYTES), table.entries().size(), records * recordBytes);
+        this.file = FileChannel.open(path, StandardOpenOption.WRITE);
+        this.dropBehind = DropBehind.of(file, path);
     }
 
     static NetcdfWriter open(Path path, ResultTable table) throws IOException {
@@ -75,16 +75,18 @@ final class NetcdfWriter implements TableWriter {
         written += values[0].length - from;
     }
 
-    /** As {@link #append}, but at any group, in any order, and once for each. */
+    /** As {@link #append}, but at any group, in any order. */
     void writeAt(long firstGroup, double[][] values, int from) throws IOException {
         for (int next = from; next < values[0].length; ) {
             long group = firstGroup + next - from;
             long inRecord = group % groupsPerRecord;
-            int count = (int) Math.min(groupsPerRecord - inRecord, Math.min(values[0].length - next, GROUPS_AT_ONCE));
+            int count = (int) Math.min(
+                    groupsPerRecord - inRecord, Math.min(values[0].length - next, BUFFER_BYTES / Double.BYTES));
             long record = firstValueAt + group / groupsPerRecord * recordBytes;
             for (int entry = 0; entry < values.length; entry++) {
                 if (!isHole || !areZeros(values[entry], next, count)) {
-                    file.put(record + (entry * groupsPerRecord + inRecord) * Double.BYTES, values[entry], next, count);
+                    buffer.clear().limit(count * Double.BYTES).asDoubleBuffer().put(values[entry], next, count);
+                    writeBufferAt(record + (entry * groupsPerRecord + inRecord) * Double.BYTES);
                 }
             }
             next += count;
@@ -102,13 +104,20 @@ final class NetcdfWriter implements TableWriter {
 
     @Override
     public void finish() throws IOException {
-        file.finish();
+        dropBehind.await();
         close();
     }
 
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private void writeBufferAt(long position) throws IOException {
+        while (buffer.hasRemaining()) {
+            file.write(buffer, position + buffer.position());
+        }
+        dropBehind.wrote(position, buffer.limit());
     }
 
     private static void checkFits(Path path, ResultTable table) throws IOException {
