@@ -4,14 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultTable;
@@ -32,10 +29,8 @@ final class NetcdfWriter implements TableWriter {
     private static final long MAX_RECORD_BYTES = (1L << 32) - 4;
     private static final int BUFFER_BYTES = 1 << 20;
 
-    /** Left to itself, the system may keep gigabytes unwritten until the sync at the end, and the disk would idle. */
-    private static final long BYTES_BETWEEN_SYNCS = 64 << 20;
-
     private final FileChannel file;
+    private final DropBehind dropBehind;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     /** A file without records is treated as having one, with no coordinate. */
     private final long groupsPerRecord;
@@ -46,8 +41,6 @@ final class NetcdfWriter implements TableWriter {
     private final long recordBytes;
     private final long firstValueAt;
     private long written;
-    private long unsyncedBytes;
-    private CompletableFuture<Void> syncs = CompletableFuture.completedFuture(null);
 
     private NetcdfWriter(Path path, ResultTable table, boolean hasRecords) throws IOException {
         int records = hasRecords ? table.dimensions().getFirst().length() : 1;
@@ -60,6 +53,7 @@ final class NetcdfWriter implements TableWriter {
         this.firstValueAt = Files.size(path) - records * recordBytes + coordinateBytes;
         checkState(firstValueAt > 0, "The library left no room for the values");
         this.file = FileChannel.open(path, StandardOpenOption.WRITE);
+        this.dropBehind = DropBehind.of(file, path);
     }
 
     static NetcdfWriter open(Path path, ResultTable table) throws IOException {
@@ -110,14 +104,7 @@ final class NetcdfWriter implements TableWriter {
 
     @Override
     public void finish() throws IOException {
-        try {
-            // The system reports a failed write only once, so a later sync would not.
-            syncs.get();
-        } catch (ExecutionException e) {
-            throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
-        } catch (InterruptedException e) {
-            throw TrixelException.interrupted();
-        }
+        dropBehind.await();
         close();
     }
 
@@ -130,19 +117,7 @@ final class NetcdfWriter implements TableWriter {
         while (buffer.hasRemaining()) {
             file.write(buffer, position + buffer.position());
         }
-        unsyncedBytes += buffer.limit();
-        if (unsyncedBytes >= BYTES_BETWEEN_SYNCS && syncs.isDone()) {
-            unsyncedBytes = 0;
-            syncs = syncs.thenRunAsync(this::sync, Thread::startVirtualThread);
-        }
-    }
-
-    private void sync() {
-        try {
-            file.force(false);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
-        }
+        dropBehind.wrote(position, buffer.limit());
     }
 
     private static void checkFits(Path path, ResultTable table) throws IOException {
