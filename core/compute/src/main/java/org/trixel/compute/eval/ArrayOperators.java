@@ -10,10 +10,6 @@ import org.trixel.job.expression.UnaryOperator;
  * that the JIT auto-vectorises them: a comparison is the sign of a difference, which is exact and carries NaN along.
  */
 final class ArrayOperators {
-    private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
-    private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
-    private static final long ONE_BITS = Double.doubleToRawLongBits(1);
-
     private ArrayOperators() {}
 
     static void apply(UnaryOperator operator, double[] x, double[] out, int count) {
@@ -33,9 +29,7 @@ final class ArrayOperators {
             case FLOOR -> {
                 for (int i = 0; i < count; i++) out[i] = Math.floor(x[i]);
             }
-            case MISSING -> {
-                for (int i = 0; i < count; i++) out[i] = Double.longBitsToDouble(ONE_BITS & onesIfMissing(x[i]));
-            }
+            case MISSING -> LogicLoops.best().missing(x, out, count);
             case RADIANS, EXP, LOG, SIN, COS -> applyToEachRun(operator, x, out, count);
         }
     }
@@ -60,28 +54,13 @@ final class ArrayOperators {
             case GREATER -> less(y, x, out, count);
             case LESS_OR_EQUAL -> notLess(y, x, out, count);
             case GREATER_OR_EQUAL -> notLess(x, y, out, count);
-            case AND -> {
-                for (int i = 0; i < count; i++) out[i] = Math.abs(Math.signum(x[i]) * Math.signum(y[i]));
-                settleMissing(operator, x, y, out, count);
-            }
-            case OR -> {
-                for (int i = 0; i < count; i++) out[i] = Math.signum(Math.abs(x[i]) + Math.abs(y[i]));
-                settleMissing(operator, x, y, out, count);
-            }
+            case AND -> LogicLoops.best().and(x, y, out, count);
+            case OR -> LogicLoops.best().or(x, y, out, count);
             case MOD -> {
                 for (int i = 0; i < count; i++) out[i] = finite(x[i] - y[i] * Math.floor(x[i] / y[i]));
             }
             case POW, ATAN2 -> {
                 for (int i = 0; i < count; i++) out[i] = operator.apply(x[i], y[i]);
-            }
-        }
-    }
-
-    /** One side of {@code and} or {@code or} may decide although the other is missing. */
-    private static void settleMissing(BinaryOperator operator, double[] x, double[] y, double[] out, int count) {
-        for (int i = 0; i < count; i++) {
-            if (Double.isNaN(out[i])) {
-                out[i] = operator.apply(x[i], y[i]);
             }
         }
     }
@@ -124,24 +103,10 @@ final class ArrayOperators {
         }
     }
 
-    static void choose(double[] condition, double[] then, double[] otherwise, double[] out, int count) {
-        for (int i = 0; i < count; i++) {
-            long size = Double.doubleToRawLongBits(condition[i]) & Long.MAX_VALUE;
-            long ifTrue = -size >> 63;
-            long chosen = (Double.doubleToRawLongBits(then[i]) & ifTrue)
-                    | (Double.doubleToRawLongBits(otherwise[i]) & ~ifTrue);
-            out[i] = Double.longBitsToDouble(chosen | (NAN_BITS & onesIfMissing(condition[i])));
-        }
-    }
-
     static void bits(double[] value, double[] first, double[] width, double[] out, int count) {
         for (int i = 0; i < count; i++) {
             out[i] = Expression.Bits.apply(value[i], first[i], width[i]);
         }
-    }
-
-    private static long onesIfMissing(double value) {
-        return (INFINITY_BITS - (Double.doubleToRawLongBits(value) & Long.MAX_VALUE)) >> 63;
     }
 
     /** Turns an infinity into NaN, since infinity times zero is NaN. */

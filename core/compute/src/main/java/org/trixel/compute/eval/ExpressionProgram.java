@@ -129,7 +129,7 @@ public final class ExpressionProgram {
         return switch (expression) {
             case Expression.Unary unary -> count -> ArrayOperators.apply(unary.operator(), in[0], out, count);
             case Expression.Binary binary -> count -> ArrayOperators.apply(binary.operator(), in[0], in[1], out, count);
-            case Expression.If _ -> count -> ArrayOperators.choose(in[0], in[1], in[2], out, count);
+            case Expression.If _ -> count -> LogicLoops.best().choose(in[0], in[1], in[2], out, count);
             case Expression.Bits _ -> count -> ArrayOperators.bits(in[0], in[1], in[2], out, count);
             case Expression.Constant _, Expression.Input _ -> throw new IllegalArgumentException("Not an operation");
         };

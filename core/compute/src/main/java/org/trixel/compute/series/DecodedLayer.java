@@ -1,6 +1,8 @@
 package org.trixel.compute.series;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.model.cells.Packing;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -11,7 +13,7 @@ import org.trixel.piece.codec.BlockBuffer;
 /** A cursor on one of the driver's values, which decodes a step at a time. */
 final class DecodedLayer {
     /** Vector loops read and write past the last cell. */
-    static final int LENGTH = GridPatch.MAX_CELLS + 2 * Slices.WIDTH;
+    static final int LENGTH = GridPatch.MAX_CELLS + 16;
 
     private final BlockBuffer buffer = new BlockBuffer();
     private final double[] values;
@@ -60,10 +62,20 @@ final class DecodedLayer {
         }
         // Minus zero is the number whose addition changes nothing.
         double offset = packing == Packing.NONE ? -0.0 : packing.offset();
+        if (Arrays.equals(cells, layer.nonZero(step))) {
+            widen(numbers, RowBitmaps.count(cells), packing.scale(), offset, values);
+            return;
+        }
         SliceLoops.best()
                 .spread(
                         numbers,
                         new SliceLoops.Frame(cells, layer.nonZero(step), layer.missing(step), packing.scale(), offset),
                         values);
+    }
+
+    private static void widen(float[] numbers, int count, double scale, double offset, double[] values) {
+        for (int i = 0; i < count; i++) {
+            values[i] = numbers[i] * scale + offset;
+        }
     }
 }

@@ -11,7 +11,7 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.GridPatch;
 
 /**
- * Which cells of a patch belong to which of a chunk's groups, as a sparse matrix in sliced ELLPACK form. An <i>entry</i>
+ * Which cells of a patch belong to which of a chunk's groups, as a sparse matrix in jagged diagonal form. An <i>entry</i>
  * is a cell in one of its groups, and a <i>slot</i> is some entries of one group. Each lane of a vector adds up one slot,
  * so one loop serves a group for each cell, a group for each row, and regridding. Immutable.
  */
@@ -110,7 +110,7 @@ final class GroupMatrix {
     }
 
     int bytesHeld() {
-        int bytes = 1024 + (Long.BYTES + Double.BYTES) * groups().length;
+        int bytes = 1024 + Long.BYTES * groups().length;
         for (Slices each : slices()) {
             bytes += Integer.BYTES * each.cells().length + Double.BYTES * each.weights().length;
         }

@@ -48,7 +48,7 @@ final class PatchSeries {
         totals = new SlotTotals[state.targets().size()];
         for (int target = 0; target < totals.length; target++) {
             totals[target] =
-                    new SlotTotals((Moments) state.targets().get(target).state(), matrix, groupIndexes);
+                    new SlotTotals((Moments) state.targets().get(target).state(), groupIndexes);
         }
     }
 

@@ -56,7 +56,6 @@ public final class SeriesScanner implements TileScanner {
     private final ExpressionProgram starts;
     private final ExpressionProgram nexts;
     private final RunningPatches running;
-    private final SlotTotals.Scratch scratch = new SlotTotals.Scratch();
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     private final Map<PatchFootprint, PatchSeries> open = new LinkedHashMap<>();
     private final long bytesPerSlot;
@@ -96,7 +95,6 @@ public final class SeriesScanner implements TileScanner {
     }
 
     public SeriesScanner(Job job, ScanState state) {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, SlotTotals.Scratch.BYTES);
         this.job = job;
         this.state = state;
         patchPruner = new PatchPruner(state.chunk());
@@ -227,12 +225,11 @@ public final class SeriesScanner implements TileScanner {
             return;
         }
         SlotTotals[] totals = series.totalsIn(period, category);
-        List<Slices> slices = series.matrix.slices();
-        for (int part = 0; part < slices.size(); part++) {
+        for (Slices slices : series.matrix.slices()) {
             YieldPoint.offer();
-            inputs.evaluateByEntry(arguments, slices.get(part));
+            inputs.evaluateByEntry(arguments, slices);
             for (int target = 0; target < totals.length; target++) {
-                totals[target].add(part, arguments.output(target), scratch);
+                totals[target].add(arguments.output(target), slices);
             }
         }
     }

@@ -10,7 +10,7 @@ import org.trixel.model.work.MemoryUse;
 /** Sorts the entries of a {@link GroupMatrix}, which come by cell, into slots, and those into {@link Slices}. */
 final class SliceBuilder {
     /** A larger group takes several slots, which fill the lanes of a vector. */
-    private static final int MAX_LENGTH = 64;
+    private static final int MAX_LENGTH = 16;
 
     /** While it is built, and as it is kept, if each entry has a slot of its own. */
     private static final long BYTES_PER_ENTRY = 64;
@@ -69,62 +69,51 @@ final class SliceBuilder {
     }
 
     Built build() {
-        int[] sorted = longestFirst();
-        long[] groups = new long[slots];
-        double[] lengths = new double[Math.ceilDiv(slots, Slices.WIDTH) * Slices.WIDTH];
-        int[] nextEntries = new int[slots];
-        int size = 0;
-        for (int start = 0, place = 0; place < slots; place++) {
-            groups[place] = groupOfSlot[sorted[place]];
-            lengths[place] = lengthOfSlot[sorted[place]];
-            if (place % Slices.WIDTH == 0) {
-                start = size;
-                size += Slices.WIDTH * lengthOfSlot[sorted[place]];
-            }
-            nextEntries[sorted[place]] = start + place % Slices.WIDTH;
+        int[] longerThan = new int[MAX_LENGTH + 1];
+        for (int slot = 0; slot < slots; slot++) {
+            longerThan[lengthOfSlot[slot] - 1]++;
         }
-        int[] placedCells = new int[size];
-        double[] placedWeights = new double[hasWeights ? size : 0];
+        for (int length = MAX_LENGTH - 1; length > 0; length--) {
+            longerThan[length - 1] += longerThan[length];
+        }
+        int[] startOfDepth = new int[MAX_LENGTH + 1];
+        for (int depth = 0; depth < MAX_LENGTH; depth++) {
+            startOfDepth[depth + 1] = startOfDepth[depth] + longerThan[depth];
+        }
+        // A counting sort, which keeps the order of slots of one length.
+        long[] groups = new long[slots];
+        int[] placeOfSlot = new int[slots];
+        for (int slot = 0; slot < slots; slot++) {
+            placeOfSlot[slot] = longerThan[lengthOfSlot[slot]]++;
+            groups[placeOfSlot[slot]] = groupOfSlot[slot];
+        }
+        int[] depthOfSlot = new int[slots];
+        int[] placedCells = new int[entries];
+        double[] placedWeights = new double[hasWeights ? entries : 0];
         for (int entry = 0; entry < entries; entry++) {
-            int place = nextEntries[slotOfEntry[entry]];
-            nextEntries[slotOfEntry[entry]] += Slices.WIDTH;
+            int place = startOfDepth[depthOfSlot[slotOfEntry[entry]]++] + placeOfSlot[slotOfEntry[entry]];
             placedCells[place] = cells[entry];
             if (hasWeights) {
                 placedWeights[place] = weights[entry];
             }
         }
-        return new Built(groups, cut(lengths, placedCells, placedWeights));
+        return new Built(groups, cut(startOfDepth, placedCells, placedWeights));
     }
 
-    /** A counting sort, which keeps the order of slots of one length. */
-    private int[] longestFirst() {
-        int[] starts = new int[MAX_LENGTH + 1];
-        for (int slot = 0; slot < slots; slot++) {
-            starts[lengthOfSlot[slot] - 1]++;
-        }
-        for (int length = MAX_LENGTH - 1; length > 0; length--) {
-            starts[length] += starts[length + 1];
-        }
-        int[] sorted = new int[slots];
-        for (int slot = 0; slot < slots; slot++) {
-            sorted[starts[lengthOfSlot[slot]]++] = slot;
-        }
-        return sorted;
-    }
-
-    private List<Slices> cut(double[] lengths, int[] placedCells, double[] placedWeights) {
+    private List<Slices> cut(int[] startOfDepth, int[] placedCells, double[] placedWeights) {
         List<Slices> parts = new ArrayList<>();
-        for (int slot = 0, end = 0; slot < slots; ) {
-            int firstSlot = slot;
-            int start = end;
-            while (slot < slots && end - start + Slices.WIDTH * lengths[slot] <= ExpressionProgram.LENGTH) {
-                end += Slices.WIDTH * (int) lengths[slot];
-                slot += Slices.WIDTH;
+        for (int start = 0, end; start < entries; start = end) {
+            end = Math.min(entries, start + ExpressionProgram.LENGTH);
+            List<Slices.Slice> slices = new ArrayList<>();
+            for (int depth = 0; depth < MAX_LENGTH; depth++) {
+                int first = Math.max(start, startOfDepth[depth]);
+                int length = Math.min(end, startOfDepth[depth + 1]) - first;
+                if (length > 0) {
+                    slices.add(new Slices.Slice(first - start, first - startOfDepth[depth], length));
+                }
             }
             parts.add(new Slices(
-                    firstSlot,
-                    slot,
-                    lengths,
+                    slices,
                     Arrays.copyOfRange(placedCells, start, end),
                     hasWeights ? Arrays.copyOfRange(placedWeights, start, end) : placedWeights,
                     // Without weights, no cell comes twice.

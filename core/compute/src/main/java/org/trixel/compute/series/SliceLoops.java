@@ -6,7 +6,7 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * The inner loops of a {@link SeriesScanner}. Most take values by entry, and add them to totals by slot. This class is the
+ * The inner loops of a {@link SeriesScanner}. Most take values by entry, and add those of a slice, from some place in it on, to totals by slot. This class is the
  * scalar fallback, and {@link VectorSliceLoops} overrides it with the Vector API.
  */
 class SliceLoops {
@@ -23,7 +23,7 @@ class SliceLoops {
         return Holder.KERNELS.best();
     }
 
-    /** Writes every cell's value, given the numbers of the non-zero ones. Both arrays need a slice's width to spare. */
+    /** Writes every cell's value, given the numbers of the non-zero ones. Both arrays need a vector to spare. */
     void spread(float[] numbers, Frame frame, double[] values) {
         for (int row = 0, rank = 0, at = 0; row < GridPatch.ROWS; at += Long.bitCount(frame.cells[row++])) {
             Arrays.fill(values, at, at + Long.bitCount(frame.cells[row]), 0);
@@ -36,76 +36,51 @@ class SliceLoops {
         }
     }
 
-    /** Counts the values that are not missing, and copies all with NaN in the padding, as the other loops take them. */
-    void count(double[] values, Slices slices, double[] counts, double[] padded) {
-        for (int slot = slices.firstSlot(), at = 0; slot < slices.endSlot(); slot += Slices.WIDTH) {
-            for (int depth = 0; depth < slices.lengths()[slot]; depth++) {
-                for (int lane = slot; lane < slot + Slices.WIDTH; lane++, at++) {
-                    padded[at] = depth < slices.lengths()[lane] ? values[at] : Double.NaN;
-                    counts[lane] += Double.isNaN(padded[at]) ? 0 : 1;
-                }
-            }
+    /** Counts the values that are not missing. */
+    void count(double[] values, Slices.Slice slice, int from, double[] counts) {
+        for (int i = from; i < slice.length(); i++) {
+            counts[slice.firstSlot() + i] += Double.isNaN(values[slice.firstEntry() + i]) ? 0 : 1;
         }
     }
 
-    /**
-     * Adds to double-doubles, of which each slice has its high parts and then its low parts. Returns false, and then the
-     * new sums are of no use, if any has rounded or overflowed.
-     */
-    boolean add(double[] padded, Slices slices, double[] sums, double[] newSums) {
-        double lost = 0;
-        for (int slot = slices.firstSlot(), start = 0, end;
-                slot < slices.endSlot();
-                slot += Slices.WIDTH, start = end) {
-            end = start + Slices.WIDTH * (int) slices.lengths()[slot];
-            for (int lane = 0; lane < Slices.WIDTH; lane++) {
-                int place = 2 * (slot - slices.firstSlot()) + lane;
-                double high = sums[place];
-                double low = sums[place + Slices.WIDTH];
-                for (int at = start + lane; at < end; at += Slices.WIDTH) {
-                    double value = Double.isNaN(padded[at]) ? 0 : padded[at];
-                    double error = ExactSums.errorOfSum(high, value, high + value);
-                    lost += Math.abs(ExactSums.errorOfSum(low, error, low + error));
-                    high += value;
-                    low += error;
-                }
-                newSums[place] = high;
-                newSums[place + Slices.WIDTH] = low;
+    /** Adds to double-doubles, up to a value that would make its sum round or overflow. Returns the place that it has reached. */
+    int add(double[] values, Slices.Slice slice, int from, double[] highs, double[] lows) {
+        for (int i = from, slot = slice.firstSlot() + from; i < slice.length(); i++, slot++) {
+            double value = Double.isNaN(values[slice.firstEntry() + i]) ? 0 : values[slice.firstEntry() + i];
+            double error = ExactSums.errorOfSum(highs[slot], value, highs[slot] + value);
+            if (ExactSums.errorOfSum(lows[slot], error, lows[slot] + error) != 0) {
+                return i;
             }
+            highs[slot] += value;
+            lows[slot] += error;
         }
-        return lost == 0;
+        return slice.length();
     }
 
     /** Keeps the greatest of the values times a sign. */
-    void raise(double[] padded, double sign, Slices slices, double[] maxima) {
-        for (int slot = slices.firstSlot(), at = 0; slot < slices.endSlot(); slot += Slices.WIDTH) {
-            for (int depth = 0; depth < slices.lengths()[slot]; depth++) {
-                for (int lane = slot; lane < slot + Slices.WIDTH; lane++, at++) {
-                    maxima[lane] = sign * padded[at] > maxima[lane] ? sign * padded[at] : maxima[lane];
-                }
-            }
+    void raise(double[] values, double sign, Slices.Slice slice, int from, double[] maxima) {
+        for (int i = from, slot = slice.firstSlot() + from; i < slice.length(); i++, slot++) {
+            double value = sign * values[slice.firstEntry() + i];
+            maxima[slot] = value > maxima[slot] ? value : maxima[slot];
         }
     }
 
     private static Runnable warmUp(SliceLoops loops) {
-        double[] lengths = new double[4 * Slices.WIDTH];
-        Arrays.setAll(lengths, slot -> Math.max(1, 20 - slot));
-        Slices slices = new Slices(0, lengths.length, lengths, new int[0], new double[0], false);
+        Slices.Slice slice = new Slices.Slice(0, 0, 131);
         long[] cells = new long[GridPatch.ROWS];
         Arrays.fill(cells, 0, 3, -2);
         Frame frame = new Frame(cells, cells, cells, 1, 0);
         float[] numbers = new float[GridPatch.MAX_CELLS];
         double[] values = new double[GridPatch.MAX_CELLS];
-        double[] padded = new double[GridPatch.MAX_CELLS];
-        double[] totals = new double[2 * lengths.length];
-        double[][] sums = {totals.clone(), totals.clone()};
-        Arrays.fill(sums[1], Double.NaN);
+        double[][] totals = new double[2][slice.length()];
+        totals[1][Long.SIZE] = Double.NaN;
         return () -> {
-            for (double[] each : sums) {
+            for (double[] each : totals) {
                 loops.spread(numbers, frame, values);
-                loops.count(values, slices, totals, padded);
-                var _ = loops.add(padded, slices, each, totals);
-                loops.raise(padded, -1, slices, totals);
+                var _ = loops.add(values, slice, 0, each, each);
+                loops.count(totals[0], slice, 0, values);
+                loops.raise(totals[0], -1, slice, 0, values);
+                Arrays.fill(totals[0], 0);
             }
         };
     }

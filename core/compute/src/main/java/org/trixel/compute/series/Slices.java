@@ -1,20 +1,19 @@
 package org.trixel.compute.series;
 
+import java.util.List;
 import org.trixel.compute.eval.ExpressionProgram;
 
 /**
- * As much of a {@link GroupMatrix} as an {@link ExpressionProgram} can take at once. A <i>slice</i> is {@link #WIDTH}
- * slots. Its entries are the first of each slot, then the second of each, and so on, padded to the length of its first
- * slot, which is the longest.
+ * As much of a {@link GroupMatrix} as an {@link ExpressionProgram} can take at once. The matrix has the first entry of each
+ * slot, then the second of each that has two, and so on. The longest slots come first, so those leave no gaps.
  *
- * @param lengths for all the matrix's slots, how many entries are no padding
  * @param cells by entry
  * @param weights by entry; empty without {@code regrid}
- * @param isInOrder whether each entry but the padding has the cell of its own number
+ * @param isInOrder whether each entry has the cell of its own number
  */
-record Slices(int firstSlot, int endSlot, double[] lengths, int[] cells, double[] weights, boolean isInOrder) {
-    /** The doubles in the widest vector. */
-    static final int WIDTH = 8;
+record Slices(List<Slice> each, int[] cells, double[] weights, boolean isInOrder) {
+    /** Consecutive entries, one for each of as many consecutive slots. */
+    record Slice(int firstEntry, int firstSlot, int length) {}
 
     int entryCount() {
         return cells.length;

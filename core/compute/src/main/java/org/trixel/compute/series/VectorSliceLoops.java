@@ -43,77 +43,59 @@ final class VectorSliceLoops extends SliceLoops {
     }
 
     @Override
-    void count(double[] values, Slices slices, double[] counts, double[] padded) {
+    void count(double[] values, Slices.Slice slice, int from, double[] counts) {
         DoubleVector zero = DoubleVector.zero(DOUBLES);
         DoubleVector one = DoubleVector.broadcast(DOUBLES, 1.0);
-        DoubleVector nan = DoubleVector.broadcast(DOUBLES, Double.NaN);
-        for (int slot = slices.firstSlot(), start = 0, end;
-                slot < slices.endSlot();
-                slot += Slices.WIDTH, start = end) {
-            end = start + Slices.WIDTH * (int) slices.lengths()[slot];
-            for (int lane = 0; lane < Slices.WIDTH; lane += LANES) {
-                DoubleVector left = DoubleVector.fromArray(DOUBLES, slices.lengths(), slot + lane);
-                DoubleVector count = DoubleVector.fromArray(DOUBLES, counts, slot + lane);
-                for (int at = start + lane; at < end; at += Slices.WIDTH) {
-                    DoubleVector value = nan.blend(DoubleVector.fromArray(DOUBLES, values, at), left.compare(GT, zero));
-                    value.intoArray(padded, at);
-                    count = count.add(zero.blend(one, value.compare(EQ, value)));
-                    left = left.sub(one);
-                }
-                count.intoArray(counts, slot + lane);
-            }
+        int entry = slice.firstEntry();
+        int slot = slice.firstSlot();
+        for (int last = slice.length() - LANES; from <= last; from += LANES) {
+            DoubleVector value = DoubleVector.fromArray(DOUBLES, values, entry + from);
+            zero.blend(one, value.compare(EQ, value))
+                    .add(DoubleVector.fromArray(DOUBLES, counts, slot + from))
+                    .intoArray(counts, slot + from);
         }
+        super.count(values, slice, from, counts);
     }
 
     @Override
-    boolean add(double[] padded, Slices slices, double[] sums, double[] newSums) {
+    int add(double[] values, Slices.Slice slice, int from, double[] highs, double[] lows) {
         DoubleVector zero = DoubleVector.zero(DOUBLES);
-        DoubleVector lost = zero;
-        for (int slot = slices.firstSlot(), start = 0, end;
-                slot < slices.endSlot();
-                slot += Slices.WIDTH, start = end) {
-            end = start + Slices.WIDTH * (int) slices.lengths()[slot];
-            for (int lane = 0; lane < Slices.WIDTH; lane += LANES) {
-                int place = 2 * (slot - slices.firstSlot()) + lane;
-                DoubleVector high = DoubleVector.fromArray(DOUBLES, sums, place);
-                DoubleVector low = DoubleVector.fromArray(DOUBLES, sums, place + Slices.WIDTH);
-                for (int at = start + lane; at < end; at += Slices.WIDTH) {
-                    DoubleVector value = DoubleVector.fromArray(DOUBLES, padded, at);
-                    value = zero.blend(value, value.compare(EQ, value));
-                    DoubleVector newHigh = high.add(value);
-                    DoubleVector ofValue = newHigh.sub(high);
-                    DoubleVector error = high.sub(newHigh.sub(ofValue)).add(value.sub(ofValue));
-                    DoubleVector newLow = low.add(error);
-                    DoubleVector ofError = newLow.sub(low);
-                    lost = lost.add(
-                            low.sub(newLow.sub(ofError)).add(error.sub(ofError)).abs());
-                    high = newHigh;
-                    low = newLow;
-                }
-                high.intoArray(newSums, place);
-                low.intoArray(newSums, place + Slices.WIDTH);
+        int entry = slice.firstEntry();
+        int slot = slice.firstSlot();
+        for (int last = slice.length() - LANES; from <= last; from += LANES) {
+            DoubleVector high = DoubleVector.fromArray(DOUBLES, highs, slot + from);
+            DoubleVector low = DoubleVector.fromArray(DOUBLES, lows, slot + from);
+            DoubleVector value = DoubleVector.fromArray(DOUBLES, values, entry + from);
+            value = zero.blend(value, value.compare(EQ, value));
+            DoubleVector newHigh = high.add(value);
+            DoubleVector ofValue = newHigh.sub(high);
+            DoubleVector error = high.sub(newHigh.sub(ofValue)).add(value.sub(ofValue));
+            DoubleVector newLow = low.add(error);
+            // Taking away the larger term never rounds, so one of these tests sees any loss.
+            if (!newLow.sub(low)
+                    .compare(EQ, error)
+                    .and(newLow.sub(error).compare(EQ, low))
+                    .allTrue()) {
+                break;
             }
+            newHigh.intoArray(highs, slot + from);
+            newLow.intoArray(lows, slot + from);
         }
-        return lost.compare(EQ, zero).allTrue();
+        return super.add(values, slice, from, highs, lows);
     }
 
     @Override
-    void raise(double[] padded, double sign, Slices slices, double[] maxima) {
+    void raise(double[] values, double sign, Slices.Slice slice, int from, double[] maxima) {
         DoubleVector signs =
                 LongVector.broadcast(LONGS, Double.doubleToRawLongBits(sign)).reinterpretAsDoubles();
-        for (int slot = slices.firstSlot(), start = 0, end;
-                slot < slices.endSlot();
-                slot += Slices.WIDTH, start = end) {
-            end = start + Slices.WIDTH * (int) slices.lengths()[slot];
-            for (int lane = 0; lane < Slices.WIDTH; lane += LANES) {
-                DoubleVector greatest = DoubleVector.fromArray(DOUBLES, maxima, slot + lane);
-                for (int at = start + lane; at < end; at += Slices.WIDTH) {
-                    DoubleVector value =
-                            DoubleVector.fromArray(DOUBLES, padded, at).mul(signs);
-                    greatest = greatest.blend(value, value.compare(GT, greatest));
-                }
-                greatest.intoArray(maxima, slot + lane);
-            }
+        int entry = slice.firstEntry();
+        int slot = slice.firstSlot();
+        for (int last = slice.length() - LANES; from <= last; from += LANES) {
+            DoubleVector greatest = DoubleVector.fromArray(DOUBLES, maxima, slot + from);
+            DoubleVector value =
+                    DoubleVector.fromArray(DOUBLES, values, entry + from).mul(signs);
+            greatest.blend(value, value.compare(GT, greatest)).intoArray(maxima, slot + from);
         }
+        super.raise(values, sign, slice, from, maxima);
     }
 }

@@ -137,8 +137,9 @@ public final class Moments implements ValueState, MergedState {
         counts[groupIndex] += more;
     }
 
-    public void addSum(int groupIndex, double high, double low) {
-        sums.add(groupIndex, high, low);
+    /** For a fast path to add to, if it {@link #needsSums}. */
+    public ExactSums sums() {
+        return sums;
     }
 
     /** Adds {@code units[i] * 2^exponent} to each group's sum, or to its sum of squares. */
