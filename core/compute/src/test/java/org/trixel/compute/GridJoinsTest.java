@@ -163,6 +163,32 @@ class GridJoinsTest {
         }
     }
 
+    /** Steps enter and leave them unevenly, and some that are far too large for plain sums pass through. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void windowsThatMoveThroughTimeGiveTheSameAnswers(int seed) {
+        Random random = new Random(seed);
+        RandomArchives draw = new RandomArchives(random, 20);
+        DoubleSupplier spiky = () -> (float) random.nextGaussian(280, 10) * (random.nextInt(30_000) == 0 ? 0x1p26 : 1);
+        Map<String, Archive> archives = Map.of(
+                "d", seed % 2 == 0 ? draw.gridOf("d", draw.showers(), spiky) : draw.grid("d", Schema.Timing.INSTANTS));
+        for (String reduce : List.of(pick(random, "sum", "mean"), pick(random, "count", "min", "max"))) {
+            String text = """
+                    from: d
+                    time: [2020-02-28, 2020-03-03]
+                    join: {p: {dataset: d, match: %s, within: %s, reduce: %s}}
+                    where: %s
+                    group: {grid: d, time: day}
+                    compute: {x: sum(p.a), y: sum(p.b), n: count(p.b)}
+                    """.formatted(
+                    pick(random, "window, rows: 0, columns: 0", "window, rows: 1, columns: 1", "radius, km: 30"),
+                    pick(random, "4h", "9h", "30h"),
+                    reduce,
+                    pick(random, "1", "1", "p.b > 0", "d.a != 0", "hour > 7"));
+            compare(text, archives, random);
+        }
+    }
+
     private static String arguments(String match, Random random) {
         String reduce = ", reduce: " + pick(random, "count", "sum", "mean", "mean", "min", "max");
         String within = pick(random, "", ", within: 1h", ", within: 3h");

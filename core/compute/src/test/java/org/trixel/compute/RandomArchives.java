@@ -30,10 +30,17 @@ final class RandomArchives {
     private static final int DEGREE = 1_000_000;
 
     private final Random random;
+    private final int leastSteps;
     private final Queue<DoubleSupplier> chosenKinds = new ArrayDeque<>();
 
     RandomArchives(Random random) {
+        this(random, 1);
+    }
+
+    /** Its grids have at least so many steps, and up to ten more. */
+    RandomArchives(Random random, int leastSteps) {
         this.random = random;
+        this.leastSteps = leastSteps;
     }
 
     /** As {@link #grid}, where {@code b} is a mask of a few classes, which is stored as planes. */
@@ -208,7 +215,7 @@ final class RandomArchives {
         }
         List<IngestUnit.Step> steps = new ArrayList<>();
         long time = START + random.nextInt(14, 22) * HOUR;
-        for (int step = random.nextInt(1, 12); step > 0; step--) {
+        for (int step = random.nextInt(leastSteps, leastSteps + 11); step > 0; step--) {
             TimeRange bounds = new TimeRange(time - random.nextInt(8) * HOUR, time + random.nextInt(1, 8) * HOUR);
             steps.add(timing == Schema.Timing.BOUNDED ? new IngestUnit.Step(time, bounds) : IngestUnit.Step.at(time));
             time += random.nextInt(1, 5) * HOUR;

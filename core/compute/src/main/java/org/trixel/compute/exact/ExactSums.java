@@ -94,6 +94,13 @@ public final class ExactSums {
         }
     }
 
+    /** Adds each value in a range, times 1 or -1, to the sum of its own index. */
+    public void addRange(int from, int to, double[] values, double sign) {
+        for (int index = from; index < to; index++) {
+            addShort(index, sign * values[index]);
+        }
+    }
+
     /** As {@link #add}, but quicker for a value with a short mantissa, and slower for others. */
     public void addShort(int index, double value) {
         if (!addsToHigh(parts, index, value)) {
@@ -251,6 +258,15 @@ public final class ExactSums {
             int index = indexes[from + i];
             double sum = hasWide ? round(index) : parts[2 * index] + parts[2 * index + 1];
             sums[i] = finiteOrNaN(sum);
+        }
+    }
+
+    /** Likewise, for a range of indexes, each to its own place. */
+    public void roundRange(int from, int to, double[] sums) {
+        double[] parts = this.parts;
+        boolean hasWide = wide.length > 0;
+        for (int index = from; index < to; index++) {
+            sums[index] = finiteOrNaN(hasWide ? round(index) : parts[2 * index] + parts[2 * index + 1]);
         }
     }
 

@@ -164,7 +164,7 @@ public final class GridScanner implements TileScanner {
     /** Declines patches whose cells have too many partners, in space or in time. */
     private boolean tryToScan(PatchFootprint footprint, List<Patch> stack, List<PartnerGrid> partners) {
         for (Patch patch : stack) {
-            if (matchesOf(patch, partners).areTooMany()) {
+            if (matchesOf(patch, partners).areTooMany(job.joins())) {
                 return false;
             }
         }

@@ -121,6 +121,7 @@ final class StencilValues {
     }
 
     void leaveTile() {
+        entries.forEach(entry -> entry.values.leaveTile());
         boxes.forEach(box -> box.reducer.leaveTile());
         if (reducer != null) {
             reducer.leaveTile();

@@ -42,24 +42,27 @@ record StepMatches(int[] periods, int[][] partnerSteps, int[][][] reducedSteps, 
                     step -> stepMatches.periods[step] == PeriodFinder.OUTSIDE
                             ? PartnerGrid.NO_STEP
                             : partner.stepAt(QueryPoints.timeOfStep(joined, patch, step)));
-            if (joined.match() instanceof Match.Reducing) {
+            if (joined.match() instanceof Match.Reducing match) {
                 stepMatches.reducedSteps[join] = new int[periods.length][];
                 Arrays.setAll(
                         stepMatches.reducedSteps[join],
                         step -> periods[step] == PeriodFinder.OUTSIDE
                                 ? new int[0]
                                 : partner.stepsAt(
-                                        QueryPoints.timeOfStep(joined, patch, step), StencilReducer.MAX_STEPS + 1));
+                                        QueryPoints.timeOfStep(joined, patch, step),
+                                        StencilReducer.maxSteps(match) + 1));
             }
         }
         return stepMatches;
     }
 
     /** Whether a join reduces so many steps that the general path is quicker. They are then not all listed. */
-    boolean areTooMany() {
-        for (int[][] ofJoin : reducedSteps) {
-            for (int[] steps : ofJoin) {
-                if (steps.length > StencilReducer.MAX_STEPS) {
+    boolean areTooMany(List<Join> joins) {
+        for (int join = 0; join < reducedSteps.length; join++) {
+            for (int[] steps : reducedSteps[join]) {
+                if (steps.length
+                        > StencilReducer.maxSteps(
+                                (Match.Reducing) joins.get(join).match())) {
                     return true;
                 }
             }

@@ -3,6 +3,7 @@ package org.trixel.compute.stencil;
 import static org.trixel.compute.stencil.StripSource.STRIP_WIDTH;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
@@ -16,6 +17,7 @@ public final class PlacedValues {
     private int rowsWritten;
 
     private boolean knowsZeros;
+    private @Nullable MovingWindow window;
 
     public PlacedValues() {
         MemoryAccount.current().add(MemoryUse.FORMULAS, Double.BYTES * GridPatch.MAX_CELLS);
@@ -53,6 +55,21 @@ public final class PlacedValues {
                         Integer.numberOfTrailingZeros(left) * GridPatch.COLUMNS + strip * STRIP_WIDTH,
                         STRIP_WIDTH);
             }
+        }
+    }
+
+    /** The totals behind the values, if those are of several steps. */
+    MovingWindow window() {
+        if (window == null) {
+            window = new MovingWindow();
+        }
+        return window;
+    }
+
+    /** To be called before the partners change. */
+    public void leaveTile() {
+        if (window != null) {
+            window.forget();
         }
     }
 

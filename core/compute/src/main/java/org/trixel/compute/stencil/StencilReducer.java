@@ -1,5 +1,7 @@
 package org.trixel.compute.stencil;
 
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.job.join.Match;
@@ -14,18 +16,20 @@ import org.trixel.piece.GridPatch;
  * {@link Canvas}, and sweeps the stencil over them. A driving row whose partners are all zero is not swept. Not thread-safe.
  */
 public final class StencilReducer {
-    /** It reduces each eligible step anew for each driving step, so with more than these the general path is quicker. */
-    public static final int MAX_STEPS = 25;
+    /** Each rectangle of each tile begins by reducing a whole window, so with more steps than these the general path is quicker. */
+    private static final int MAX_SUMMED_STEPS = 400;
+
+    /** The extremes of each are kept, and compared again at every driving step. */
+    private static final int MAX_COMPARED_STEPS = 64;
 
     private static final int CELLS_PER_PAUSE = 1 << 17;
 
     private final Canvas canvas = new Canvas();
     private final StencilSums sums = new StencilSums(canvas);
-    private final double[] more = new double[GridPatch.MAX_CELLS];
     private int cellsSincePause;
 
     public StencilReducer() {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, 8L * Double.BYTES * GridPatch.MAX_CELLS);
+        MemoryAccount.current().add(MemoryUse.FORMULAS, 5L * Double.BYTES * GridPatch.MAX_CELLS);
     }
 
     /** To be called before the partners change. */
@@ -33,32 +37,65 @@ public final class StencilReducer {
         canvas.forgetPlans();
     }
 
+    /** How many of its partner's steps a match may reduce. */
+    public static int maxSteps(Match.Reducing match) {
+        return match.reduce() == Reduce.MIN || match.reduce() == Reduce.MAX ? MAX_COMPARED_STEPS : MAX_SUMMED_STEPS;
+    }
+
     /** @param steps the partner's that count: all that are eligible if the match reduces, and otherwise at most one */
     public void reduce(Stencil stencil, PartnerGrid partner, int[] steps, int layer, PlacedValues out) {
         Reduce reduce = partner.match() instanceof Match.Reducing match ? match.reduce() : null;
-        int rows = stencil.rows();
-        if (steps.length == 0) {
-            out.clearAllBut(rows);
-            PlacedValues.fill(out.values, rows, reduce == Reduce.COUNT ? 0 : Double.NaN);
+        if (steps.length == 1) {
+            load(stencil, partner, steps[0], layer);
+            reduceCanvas(stencil, reduce, out);
+            return;
         }
-        for (int i = 0; i < steps.length; i++) {
-            pauseIfLong(stencil);
-            canvas.load(stencil, partner, steps[i], layer);
-            rows = steps.length == 1 && reduce != Reduce.COUNT ? rowsNotAllZero(stencil) : rows;
-            out.clearAllBut(rows);
-            if (rows == 0) {
-                return;
-            }
-            if (reduce == null) {
-                copy(stencil, rows, out.values);
-                continue;
-            }
-            switch (reduce) {
-                case COUNT, SUM, MEAN -> sums.add(stencil, rows, reduce, i, steps.length, out.values);
-                case MIN -> addExtremes(stencil, rows, -1, i, steps.length, out.values);
-                case MAX -> addExtremes(stencil, rows, 1, i, steps.length, out.values);
+        out.clearAllBut(stencil.rows());
+        if (reduce == null || steps.length == 0) {
+            PlacedValues.fill(out.values, stencil.rows(), reduce == Reduce.COUNT ? 0 : Double.NaN);
+            return;
+        }
+        MovingWindow window = out.window();
+        MovingWindow.Move move = window.moveTo(stencil, layer, steps);
+        if (reduce == Reduce.MIN || reduce == Reduce.MAX) {
+            move.leaving().stream().forEach(window::dropExtremesAt);
+            move.entering().stream().forEach(step -> {
+                load(stencil, partner, step, layer);
+                findGreatest(stencil, stencil.rows(), reduce, window.extremesAt(step));
+            });
+            compare(window, steps, stencil.rows(), out.values);
+            finishExtremes(stencil.rows(), reduce, out.values);
+            return;
+        }
+        for (int sign = -1; sign <= 1; sign += 2) {
+            BitSet some = sign < 0 ? move.leaving() : move.entering();
+            for (int step = some.nextSetBit(0); step >= 0; step = some.nextSetBit(step + 1)) {
+                load(stencil, partner, step, layer);
+                sums.add(stencil, reduce, sign, window);
             }
         }
+        sums.finish(stencil, reduce, steps.length, window, out.values);
+    }
+
+    private void reduceCanvas(Stencil stencil, @Nullable Reduce reduce, PlacedValues out) {
+        int rows = reduce == Reduce.COUNT ? stencil.rows() : rowsNotAllZero(stencil);
+        out.clearAllBut(rows);
+        if (rows == 0) {
+            return;
+        }
+        switch (reduce) {
+            case null -> copy(stencil, rows, out.values);
+            case COUNT, SUM, MEAN -> sums.reduce(stencil, rows, reduce, out.values);
+            case MIN, MAX -> {
+                findGreatest(stencil, rows, reduce, out.values);
+                finishExtremes(rows, reduce, out.values);
+            }
+        }
+    }
+
+    private void load(Stencil stencil, PartnerGrid partner, int step, int layer) {
+        pauseIfLong(stencil);
+        canvas.load(stencil, partner, step, layer);
     }
 
     private void pauseIfLong(Stencil stencil) {
@@ -86,22 +123,38 @@ public final class StencilReducer {
         }
     }
 
-    /** For one of so many steps. The least value is the greatest of the negated ones, negated. */
-    private void addExtremes(Stencil stencil, int rows, double sign, int step, int steps, double[] out) {
+    /** The least value is the greatest of the negated ones, negated. */
+    private void findGreatest(Stencil stencil, int rows, Reduce reduce, double[] out) {
         double[] values = canvas.values;
         CanvasLayout layout = stencil.layout();
-        for (int index = layout.start(0), end = sign < 0 ? layout.start(layout.rows()) : 0; index < end; index++) {
+        for (int index = layout.start(0), end = reduce == Reduce.MIN ? layout.start(layout.rows()) : 0;
+                index < end;
+                index++) {
             values[index] = -values[index];
         }
         canvas.markMissing(values, Double.NEGATIVE_INFINITY);
-        stencil.greatest(values, rows, canvas.scratch, step == 0 ? out : more);
+        stencil.greatest(values, rows, canvas.scratch, out);
         canvas.noteSpoilt();
+    }
+
+    private static void compare(MovingWindow window, int[] steps, int rows, double[] out) {
+        PlacedValues.fill(out, rows, Double.NEGATIVE_INFINITY);
+        for (int step : steps) {
+            PlacedValues.forEachStretch(rows, (from, to) -> raise(window.extremesAt(step), from, to, out));
+        }
+    }
+
+    private static void raise(double[] values, int from, int to, double[] greatest) {
+        for (int place = from; place < to; place++) {
+            greatest[place] = Math.max(greatest[place], values[place]);
+        }
+    }
+
+    private static void finishExtremes(int rows, Reduce reduce, double[] out) {
+        double sign = reduce == Reduce.MIN ? -1 : 1;
         PlacedValues.forEachStretch(rows, (from, to) -> {
-            for (int place = step == 0 ? to : from; place < to; place++) {
-                out[place] = Math.max(out[place], more[place]);
-            }
             // What is added is +0, which mends a minus zero; or NaN, if there was no value.
-            for (int place = step == steps - 1 ? from : to; place < to; place++) {
+            for (int place = from; place < to; place++) {
                 out[place] = sign * out[place] + 0 * Math.abs(out[place]);
             }
         });
