@@ -33,12 +33,8 @@ public class BitmapLoops {
         for (int next = start; mixed != 0; mixed &= mixed - 1) {
             int word = Integer.numberOfTrailingZeros(mixed);
             int present = bytes[next++] & 0xFF;
-            long edges =
-                    Long.expand(LittleEndian.longAt(bytes, Math.min(at, last)), EdgeCodedBitmap.BYTE_MASKS[present]);
+            bitmap[word] = EdgeCodedBitmap.wordOf(LittleEndian.longAt(bytes, Math.min(at, last)), present) & cells[word];
             at += Integer.bitCount(present);
-            // Edges start and end runs in turn, and an end minus its start sets all the bits of a run.
-            long starts = Long.expand(0x5555555555555555L, edges);
-            bitmap[word] = (edges ^ starts) - starts & cells[word];
         }
         return at - first;
     }

@@ -70,12 +70,29 @@ public final class EdgeCodedBitmap {
 
     /** The reader must be that of a {@link ChecksummedBlock}. */
     static void read(ByteReader in, CellMask cells, long[] bitmap) {
+        long kinds = readKinds(in, cells);
+        int mixed = (int) kinds;
+        int start = in.skip(Integer.bitCount(mixed));
+        in.skip(BitmapLoops.KERNELS
+                .best()
+                .decodeEdges(in.array(), start, (int) (kinds >>> Integer.SIZE), mixed, cells.words(), bitmap));
+    }
+
+    /** Reads the marks. Returns a bit for each mixed word, and above those one for each full word. */
+    static long readKinds(ByteReader in, CellMask cells) {
         int inUse = cells.wordsInUse();
         long marks = LittleEndian.longAt(in.array(), in.skip(0));
         int mixed = Integer.expand((int) marks, inUse);
         int full = Integer.expand((int) (marks >>> Integer.bitCount(inUse)), inUse & ~mixed);
         in.skip(markBytes(inUse, mixed));
-        int start = in.skip(Integer.bitCount(mixed));
-        in.skip(BitmapLoops.KERNELS.best().decodeEdges(in.array(), start, full, mixed, cells.words(), bitmap));
+        return Integer.toUnsignedLong(mixed) | (long) full << Integer.SIZE;
+    }
+
+    /** A mixed word, from its stored bytes of edges. Places without a cell may be set. */
+    static long wordOf(long stored, int present) {
+        long edges = Long.expand(stored, BYTE_MASKS[present]);
+        // Edges start and end runs in turn, and an end minus its start sets all the bits of a run.
+        long starts = Long.expand(0x5555555555555555L, edges);
+        return (edges ^ starts) - starts;
     }
 }

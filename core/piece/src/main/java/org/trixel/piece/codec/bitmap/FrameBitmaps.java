@@ -42,7 +42,7 @@ public final class FrameBitmaps {
         return nonZeroFormIn(flags) == BitmapCodec.EMPTY ? flags >> CODING_SHIFT : 0;
     }
 
-    private static int nonZeroFormIn(int flags) {
+    public static int nonZeroFormIn(int flags) {
         return flags >> NON_ZERO_SHIFT & BitmapCodec.FORM_MASK;
     }
 
@@ -73,6 +73,11 @@ public final class FrameBitmaps {
             BitmapCodec.read(in, form, cells, bitmap);
         }
         return form;
+    }
+
+    /** As if the frame had no other bitmap. */
+    public void readMissing(ByteReader in, int flags) {
+        read(in, flags & BitmapCodec.FORM_MASK);
     }
 
     public long[] missing() {

@@ -12,9 +12,11 @@ import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
+import org.trixel.piece.codec.bitmap.BitmapCodec;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.FrameBitmaps;
 import org.trixel.piece.codec.bitmap.PlainPlanes;
+import org.trixel.piece.codec.bitmap.WantedRows;
 
 /**
  * A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Scans read all values through it, by way
@@ -226,19 +228,26 @@ public final class FrameReader {
         return (in.array()[starts[frame]] & FrameEncoder.PACKED_FLAG - 1) >> FrameEncoder.CODING_SHIFT;
     }
 
-    /** Whether it has codes of a coding, and no packing. */
-    boolean hasPlainCodesOf(ValueCoding coding) {
-        return flags >> FrameEncoder.CODING_SHIFT == coding.ordinal() && !hasPlanes();
+    /**
+     * Reads any frame's flags and its missing cells, for a caller that then {@linkplain #listRows lists its rows}. Returns whether
+     * it has no codes, or codes of a coding and no packing. The cursor is then at no frame, but for {@link #missing}.
+     */
+    boolean beginPlain(int frame, ValueCoding coding) {
+        current = -1;
+        flags = in.moveTo(starts[frame], starts[frame + 1]).readByte();
+        bitmaps.readMissing(in, flags);
+        return flags >> FrameEncoder.CODING_SHIFT == (hasCodesToList() ? coding.ordinal() : 0);
     }
 
-    /** As {@link #codes} of such a frame, for a caller that counts them itself, and then calls {@link #expectBits}. */
-    PackedCodes readCodesHeader() {
-        return PackedCodes.read(in.moveTo(valuesStart, starts[current + 1]), 0);
+    boolean hasCodesToList() {
+        return FrameBitmaps.nonZeroFormIn(flags) != BitmapCodec.EMPTY;
     }
 
-    void expectBits(int bits) {
-        in.skip(bits + Byte.SIZE - 1 >> 3);
+    /** See {@link WantedRows#add}. Returns the frame's codes. */
+    PackedCodes listRows(WantedRows rows, long[] kept, int first) {
+        PackedCodes read = PackedCodes.read(in, rows.add(in, FrameBitmaps.nonZeroFormIn(flags), cells, kept, first));
         in.expectEnd();
+        return read;
     }
 
     /** Tells from any frame's flags alone. The cursor does not move. */

@@ -1,9 +1,15 @@
 package org.trixel.piece.codec.value;
 
+import static org.trixel.piece.codec.bitmap.WantedRows.PART;
+import static org.trixel.piece.codec.bitmap.WantedRows.RANK;
+import static org.trixel.piece.codec.bitmap.WantedRows.SUM;
+import static org.trixel.piece.codec.bitmap.WantedRows.WORD;
+
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.bitmap.WantedRows;
 
 /**
  * Adds the kept values of a sparse field to sums by column, a whole run of steps at a time. A sparse frame has only a few
@@ -16,15 +22,6 @@ public final class SparseAdder {
     private static final int MAX_STEPS = Integer.SIZE;
 
     private static final long BEYOND_CODES = 1L << 40;
-
-    /** The length of each of the three parts of {@link #rows}, with room for a vector more. */
-    static final int PART = MAX_STEPS * BitStreams.WORDS + Byte.SIZE;
-
-    // Where a row's place holds the rank of its first non-zero cell, the index of its first sum, and its word among all
-    // steps'.
-    static final int RANK = 32;
-    static final int SUM = 43;
-    static final int WORD = 54;
 
     /** No more values are unpacked once there are so many, so that they stay in the processor's first cache. */
     private static final int ENOUGH_VALUES = 2048;
@@ -47,13 +44,7 @@ public final class SparseAdder {
     /** Where step 0 would have its bitmap among those. */
     int countedAt;
 
-    /** Lists the rows that have wanted cells: first their non-zero cells, then the wanted ones, and then their places. */
-    final long[] rows = new long[3 * PART];
-
-    int rowCount;
-
-    /** The place of each row at step 0, with rank 0. */
-    final long[] places = new long[BitStreams.WORDS];
+    final WantedRows listed = new WantedRows();
 
     /** Some steps' values, and for each of those steps the index that its rank 0 would have among them. */
     final float[] values = new float[ENOUGH_VALUES + CellMask.MAX_CELLS + Short.SIZE];
@@ -75,7 +66,6 @@ public final class SparseAdder {
 
     private byte[] bytes = {};
     private int stepsWithRows;
-    private int[] starts = {};
     private ValueCoding coding = ValueCoding.INTEGER;
 
     private final Supplier<SparseLoops> bestLoops;
@@ -126,14 +116,9 @@ public final class SparseAdder {
      * @param kept a bitmap for each step, from step 0 on
      * @param starts for each row, the index of its first sum. The array must never change.
      */
-    @SuppressWarnings("ReferenceEquality") // The starts never change.
     public int select(StoredFrames stored, int from, int to, long[] kept, int[] starts, int at) {
         SparseLoops loops = bestLoops.get();
-        for (int row = 0; starts != this.starts && row < BitStreams.WORDS; row++) {
-            places[row] = (long) starts[row] << SUM | (long) row << WORD;
-        }
-        this.starts = starts;
-        rowCount = 0;
+        listed.clear(starts);
         countedAt = at - from * BitStreams.WORDS;
         stepsWithRows = 0;
         bytes = stored.frames().bytes();
@@ -148,47 +133,51 @@ public final class SparseAdder {
         }
         int declined = 0;
         for (int step = from; step < to; step++) {
-            declined |= select(loops, stored.at(step), step, kept) ? 0 : 1 << step;
+            declined |= select(loops, stored, step, kept) ? 0 : 1 << step;
         }
         return declined;
     }
 
-    private boolean select(SparseLoops loops, FrameReader frame, int step, long[] kept) {
+    private boolean select(SparseLoops loops, StoredFrames stored, int step, long[] kept) {
         int first = step * BitStreams.WORDS;
-        if (frame.hasMissing()) {
-            loops.subtract(frame.missing(), counted, countedAt + first);
-        }
-        if (!frame.hasNonZeros()) {
-            return true;
-        }
-        if (frame.hasPlainCodesOf(coding)) {
-            PackedCodes codes = frame.readCodesHeader();
-            long greatest = codes.codeOf(codes.largest());
-            if (codes.width() + codes.shift() <= Integer.SIZE && coding.givesFloats(codes)) {
-                int before = rowCount;
-                frame.expectBits(codes.width() * loops.listRows(this, frame.nonZero(), kept, first));
-                int hasWanted = before - rowCount >> 31;
-                codeStarts[step] = codes.start();
-                bases[step] = codes.base();
-                shifts[step] = codes.shift();
-                widths[step] = codes.width();
-                rowEnds[step] = rowCount;
-                stepsWithRows |= hasWanted & 1 << step;
-                long lower = codes.base() - leastCode;
-                long higher = greatest - greatestCode;
-                leastCode += lower & lower >> 63 & hasWanted;
-                greatestCode += higher & ~higher >> 63 & hasWanted;
-                usedBits |= codes.base() | codes.mask() << codes.shift();
+        FrameReader frame = stored.frames();
+        if (frame.beginPlain(stored.frameOfStep()[step], coding)) {
+            if (frame.hasMissing()) {
+                loops.subtract(frame.missing(), counted, countedAt + first);
+            }
+            int before = listed.count();
+            if (!frame.hasCodesToList() || take(frame.listRows(listed, kept, first), step, before)) {
                 return true;
             }
+            listed.keepFirst(before);
         }
         Arrays.fill(counted, countedAt + first, countedAt + first + BitStreams.WORDS, 0);
         return false;
     }
 
+    /** @param before how many rows the earlier steps have */
+    private boolean take(PackedCodes codes, int step, int before) {
+        if (codes.width() + codes.shift() > Integer.SIZE || !coding.givesFloats(codes)) {
+            return false;
+        }
+        int hasWanted = before - listed.count() >> 31;
+        codeStarts[step] = codes.start();
+        bases[step] = codes.base();
+        shifts[step] = codes.shift();
+        widths[step] = codes.width();
+        rowEnds[step] = listed.count();
+        stepsWithRows |= hasWanted & 1 << step;
+        long lower = codes.base() - leastCode;
+        long higher = codes.codeOf(codes.largest()) - greatestCode;
+        leastCode += lower & lower >> 63 & hasWanted;
+        greatestCode += higher & ~higher >> 63 & hasWanted;
+        usedBits |= codes.base() | codes.mask() << codes.shift();
+        return true;
+    }
+
     /** Whether any chosen cell is non-zero. If not, there is nothing to add. */
     public boolean hasValues() {
-        return rowCount > 0;
+        return listed.count() > 0;
     }
 
     /** As {@link FrameReader#quantum}, for the chosen non-zero values. */
@@ -210,7 +199,7 @@ public final class SparseAdder {
             int step = Integer.numberOfTrailingZeros(steps);
             count = unpack(step, unpacked, count);
             unpacked = rowEnds[step];
-            if (count >= ENOUGH_VALUES || unpacked - added >= ENOUGH_ROWS || unpacked == rowCount) {
+            if (count >= ENOUGH_VALUES || unpacked - added >= ENOUGH_ROWS || unpacked == listed.count()) {
                 bestLoops.get().add(this, added, unpacked, splitter, mustTest);
                 added = unpacked;
                 count = 0;
@@ -220,6 +209,7 @@ public final class SparseAdder {
 
     /** Unpacks a step's values, from its first listed row to its last. Returns the index after them. */
     private int unpack(int step, int firstRow, int at) {
+        long[] rows = listed.rows();
         int lastRow = rowEnds[step] - 1;
         int first = rankIn(rows[2 * PART + firstRow]) & -Byte.SIZE;
         int count = rankIn(rows[2 * PART + lastRow]) + Long.bitCount(rows[lastRow]) - first;

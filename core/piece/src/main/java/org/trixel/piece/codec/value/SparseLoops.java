@@ -1,9 +1,8 @@
 package org.trixel.piece.codec.value;
 
 import static org.trixel.piece.codec.bitmap.BitStreams.WORDS;
-import static org.trixel.piece.codec.value.SparseAdder.PART;
-import static org.trixel.piece.codec.value.SparseAdder.RANK;
-import static org.trixel.piece.codec.value.SparseAdder.WORD;
+import static org.trixel.piece.codec.bitmap.WantedRows.PART;
+import static org.trixel.piece.codec.bitmap.WantedRows.WORD;
 
 import java.util.Arrays;
 import org.trixel.piece.simd.VectorKernels;
@@ -24,26 +23,11 @@ class SparseLoops {
         }
     }
 
-    /** Lists the rows with kept non-zero cells of the step that starts at a word, and returns the number of all its non-zero cells. */
-    int listRows(SparseAdder adder, long[] nonZero, long[] kept, int first) {
-        int count = adder.rowCount;
-        int rank = 0;
-        for (int row = 0; row < WORDS; row++) {
-            long wanted = kept[first + row] & nonZero[row];
-            adder.rows[count] = nonZero[row];
-            adder.rows[PART + count] = wanted;
-            adder.rows[2 * PART + count] = adder.places[row] + ((long) first << WORD | (long) rank << RANK);
-            count += (int) ((wanted | -wanted) >>> 63);
-            rank += Long.bitCount(nonZero[row]);
-        }
-        adder.rowCount = count;
-        return rank;
-    }
-
     /** Adds a range of the listed rows, whose values have been unpacked. */
     void add(SparseAdder adder, int from, int to, double splitter, boolean mustTest) {
+        long[] rows = adder.listed.rows();
         for (int i = from; i < to; i++) {
-            addRow(adder, adder.rows[i], adder.rows[PART + i], adder.rows[2 * PART + i], splitter, mustTest);
+            addRow(adder, rows[i], rows[PART + i], rows[2 * PART + i], splitter, mustTest);
         }
     }
 
@@ -73,14 +57,13 @@ class SparseLoops {
         double[] sums = new double[Long.SIZE];
         long[] none = new long[WORDS];
         long[] cells = new long[WORDS];
-        Arrays.fill(cells, 0, Byte.SIZE + 1, 0xF0);
         SparseAdder adder = new SparseAdder(0.5, 7, sums, sums, new long[WORDS]);
+        int rows = Byte.SIZE + 1;
+        Arrays.fill(adder.listed.rows(), 0, PART + rows, 0xF0);
         return () -> {
             for (int turn = 0; turn < 4; turn++) {
-                adder.rowCount = 0;
                 loops.subtract(none, cells, 0);
-                loops.listRows(adder, cells, cells, 0);
-                loops.add(adder, 0, adder.rowCount, turn & 2, turn % 2 == 1);
+                loops.add(adder, 0, rows, turn & 2, turn % 2 == 1);
             }
         };
     }

@@ -9,10 +9,10 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static org.trixel.piece.codec.bitmap.BitStreams.WORDS;
-import static org.trixel.piece.codec.value.SparseAdder.PART;
-import static org.trixel.piece.codec.value.SparseAdder.RANK;
-import static org.trixel.piece.codec.value.SparseAdder.SUM;
-import static org.trixel.piece.codec.value.SparseAdder.WORD;
+import static org.trixel.piece.codec.bitmap.WantedRows.PART;
+import static org.trixel.piece.codec.bitmap.WantedRows.RANK;
+import static org.trixel.piece.codec.bitmap.WantedRows.SUM;
+import static org.trixel.piece.codec.bitmap.WantedRows.WORD;
 import static org.trixel.piece.codec.value.SparseAdder.rankIn;
 import static org.trixel.piece.codec.value.SparseAdder.stepIn;
 import static org.trixel.piece.codec.value.SparseAdder.sumIn;
@@ -49,9 +49,6 @@ final class VectorSparseLoops extends SparseLoops {
     private static final long[] LATER_LANES =
             IntStream.range(0, 2 * LANES).mapToLong(i -> i < LANES ? 0 : -1).toArray();
 
-    private static final int[] LAST_WORD =
-            IntStream.range(0, STRIP).map(i -> STRIP - 2 + i % 2).toArray();
-
     @Override
     void subtract(long[] cells, long[] bitmaps, int at) {
         for (int row = 0; row < WORDS; row += LANES) {
@@ -62,45 +59,8 @@ final class VectorSparseLoops extends SparseLoops {
     }
 
     @Override
-    int listRows(SparseAdder adder, long[] nonZero, long[] kept, int first) {
-        long[] rows = adder.rows;
-        int count = adder.rowCount;
-        LongVector step = LongVector.broadcast(LONGS, (long) first << WORD);
-        LongVector total = LongVector.zero(LONGS);
-        for (int row = 0; row < WORDS; row += LANES) {
-            LongVector coded = LongVector.fromArray(LONGS, nonZero, row);
-            LongVector wanted = coded.and(LongVector.fromArray(LONGS, kept, first + row));
-            LongVector own = coded.lanewise(BIT_COUNT);
-            LongVector upTo = own;
-            for (int round = 0; round < (IS_WIDE ? 3 : 2); round++) {
-                int lanes = 1 << round;
-                upTo = IntVector.fromArray(INTS, NUMBERS, STRIP - 2 * lanes)
-                        .selectFrom(upTo.reinterpretAsInts())
-                        .reinterpretAsLongs()
-                        .and(LongVector.fromArray(LONGS, LATER_LANES, LANES - lanes))
-                        .add(upTo);
-            }
-            LongVector places = upTo.sub(own)
-                    .add(total)
-                    .lanewise(LSHL, RANK)
-                    .or(step)
-                    .or(LongVector.fromArray(LONGS, adder.places, row));
-            total = total.add(IntVector.fromArray(INTS, LAST_WORD, 0)
-                    .selectFrom(upTo.reinterpretAsInts())
-                    .reinterpretAsLongs());
-            VectorMask<Long> listed = wanted.compare(NE, 0);
-            coded.compress(listed).intoArray(rows, count);
-            wanted.compress(listed).intoArray(rows, PART + count);
-            places.compress(listed).intoArray(rows, 2 * PART + count);
-            count += listed.trueCount();
-        }
-        adder.rowCount = count;
-        return (int) total.lane(0);
-    }
-
-    @Override
     void add(SparseAdder adder, int from, int to, double splitter, boolean mustTest) {
-        int count = listStrips(adder.rows, from, to, adder.strips);
+        int count = listStrips(adder.listed.rows(), from, to, adder.strips);
         if (mustTest) {
             testStrips(adder, count);
         }
