@@ -30,10 +30,10 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 
 /**
- * The SIMD version of {@link SparseLoops}. A lane is a column, and a <i>strip</i> is sixteen columns.
+ * The SIMD version of {@link SparseLoops}. A lane is a column, and a <i>strip</i> is as many columns as a vector has ints.
  */
 final class VectorSparseLoops extends SparseLoops {
-    private static final int STRIP = Short.SIZE;
+    private static final int STRIP = INTS.length();
     private static final int LANES = LONGS.length();
     private static final long IN_STRIP = (1L << STRIP) - 1;
     private static final boolean IS_WIDE = LANES == Byte.SIZE;
@@ -107,13 +107,10 @@ final class VectorSparseLoops extends SparseLoops {
         long[] strips = adder.strips;
         for (int i = 0; i < count; i++) {
             long strip = strips[i];
-            int rank = adder.firstValues[stepIn(strip)] + rankIn(strip);
-            long byRank = 0;
-            for (int skipped = 0; skipped < STRIP; skipped += 2 * LANES) {
-                FloatVector values = FloatVector.fromArray(FLOATS, adder.values, rank + skipped);
-                byRank |= values.compare(GE, least).and(values.compare(LT, limit)).toLong() << skipped;
-            }
-            long passed = Long.expand(byRank, strip & IN_STRIP);
+            FloatVector values =
+                    FloatVector.fromArray(FLOATS, adder.values, adder.firstValues[stepIn(strip)] + rankIn(strip));
+            long passed = Long.expand(
+                    values.compare(GE, least).and(values.compare(LT, limit)).toLong(), strip & IN_STRIP);
             long wanted = strip >>> Short.SIZE & IN_STRIP;
             adder.counted[adder.countedAt + (int) (strip >>> WORD)] ^=
                     ((adder.keepsZeros ^ passed) & wanted) << sumIn(strip);
@@ -131,41 +128,36 @@ final class VectorSparseLoops extends SparseLoops {
         double[] highs = adder.highs;
         for (int i = 0; i < count; i++) {
             long strip = strips[i];
-            int rank = firstValues[stepIn(strip)] + rankIn(strip);
-            for (int column = 0; column < STRIP; column += 2 * LANES) {
-                IntVector bits = FloatVector.fromArray(FLOATS, values, rank).reinterpretAsInts();
-                if (IS_WIDE) {
-                    bits = IntVector.zero(INTS)
-                            .blend(
-                                    bits.expand(VectorMask.fromLong(INTS, strip)),
-                                    VectorMask.fromLong(INTS, strip >>> Short.SIZE));
-                } else {
-                    int coded = (int) strip >>> column & 0xFF;
-                    int wanted = (int) strip >>> Short.SIZE + column & 0xFF;
-                    bits = IntVector.fromArray(INTS, RANKS, coded * Byte.SIZE)
-                            .selectFrom(bits)
-                            .and(IntVector.fromArray(INTS, INT_MASKS, wanted * Byte.SIZE));
-                    rank += Integer.bitCount(coded);
-                }
-                DoubleVector left = (DoubleVector) bits.reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
-                DoubleVector right = (DoubleVector)
-                        upperHalf.selectFrom(bits).reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
-                int at = sumIn(strip) + column;
-                if (splitterBits != 0) {
-                    DoubleVector high = left.add(split).sub(split);
-                    DoubleVector.fromArray(DOUBLES, adder.lows, at)
-                            .add(left.sub(high))
-                            .intoArray(adder.lows, at);
-                    left = high;
-                    high = right.add(split).sub(split);
-                    DoubleVector.fromArray(DOUBLES, adder.lows, at + LANES)
-                            .add(right.sub(high))
-                            .intoArray(adder.lows, at + LANES);
-                    right = high;
-                }
-                DoubleVector.fromArray(DOUBLES, highs, at).add(left).intoArray(highs, at);
-                DoubleVector.fromArray(DOUBLES, highs, at + LANES).add(right).intoArray(highs, at + LANES);
+            IntVector bits = FloatVector.fromArray(FLOATS, values, firstValues[stepIn(strip)] + rankIn(strip))
+                    .reinterpretAsInts();
+            if (IS_WIDE) {
+                bits = IntVector.zero(INTS)
+                        .blend(
+                                bits.expand(VectorMask.fromLong(INTS, strip)),
+                                VectorMask.fromLong(INTS, strip >>> Short.SIZE));
+            } else {
+                bits = IntVector.fromArray(INTS, RANKS, ((int) strip & 0xFF) * Byte.SIZE)
+                        .selectFrom(bits)
+                        .and(IntVector.fromArray(INTS, INT_MASKS, ((int) strip >>> Short.SIZE & 0xFF) * Byte.SIZE));
             }
+            DoubleVector left = (DoubleVector) bits.reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
+            DoubleVector right = (DoubleVector)
+                    upperHalf.selectFrom(bits).reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
+            int at = sumIn(strip);
+            if (splitterBits != 0) {
+                DoubleVector high = left.add(split).sub(split);
+                DoubleVector.fromArray(DOUBLES, adder.lows, at)
+                        .add(left.sub(high))
+                        .intoArray(adder.lows, at);
+                left = high;
+                high = right.add(split).sub(split);
+                DoubleVector.fromArray(DOUBLES, adder.lows, at + LANES)
+                        .add(right.sub(high))
+                        .intoArray(adder.lows, at + LANES);
+                right = high;
+            }
+            DoubleVector.fromArray(DOUBLES, highs, at).add(left).intoArray(highs, at);
+            DoubleVector.fromArray(DOUBLES, highs, at + LANES).add(right).intoArray(highs, at + LANES);
         }
     }
 }
