@@ -46,11 +46,37 @@ class SeriesScannerTest {
             Job job = RandomJobs.bind(text, archives);
             if (SeriesScanner.canScan(job)) {
                 left--;
-                assertThat(ShuffledRun.run(job, store, random, ChunkScan::new)
-                                .firstDifferenceFrom(ShuffledRun.run(job, store, random, GENERAL)))
-                        .as("seed %s:%n%s", seed, text)
-                        .isEmpty();
+                compare(text, job, store, random);
             }
         }
+    }
+
+    /** Their products may be exact, rounded, or beyond the range of doubles. The join {@code e} is on the driver's own grid. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void soDoPairs(int seed) {
+        Random random = new Random(seed);
+        RandomArchives draw = new RandomArchives(random);
+        Map<String, Archive> archives =
+                Map.of("d", draw.grid("d", Schema.Timing.INSTANTS), "p", draw.grid("p", Schema.Timing.INSTANTS));
+        Store store = new Store(archives, new Tiling(random.nextInt(3), Calendar.DAY_MILLIS), random);
+        String text = """
+                from: d
+                time: [2020-02-28, 2020-03-02]
+                join: {e: {dataset: d, match: cell}, p: {match: cell, within: 3h}}
+                group: {grid: d%s}
+                compute: {r: 'corr(d.a, e.b)', s: 'slope(d.b, time)', c: 'cov(d.a * 1e-200, p.b)', m: mean(e.b)}
+                """.formatted(
+                        List.of("", ", keep: lat", ", keep: lon, time: day").get(random.nextInt(3)));
+        Job job = RandomJobs.bind(text, archives);
+        assertThat(SeriesScanner.canScan(job)).isTrue();
+        compare(text, job, store, random);
+    }
+
+    private static void compare(String text, Job job, Store store, Random random) {
+        assertThat(ShuffledRun.run(job, store, random, ChunkScan::new)
+                        .firstDifferenceFrom(ShuffledRun.run(job, store, random, GENERAL)))
+                .as(text)
+                .isEmpty();
     }
 }

@@ -17,7 +17,7 @@ import org.trixel.compute.wire.WireWriter;
  */
 public final class ExactSums {
     /** Above this, the rounding error of a product is itself a float64. */
-    private static final double MIN_SAFE_PRODUCT = 0x1p-900;
+    public static final double MIN_SAFE_PRODUCT = 0x1p-900;
 
     private static final int HAS_LOW = 1;
     private static final int HAS_WIDE = 2;

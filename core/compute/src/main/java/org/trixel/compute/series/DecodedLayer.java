@@ -13,7 +13,9 @@ import org.trixel.piece.codec.BlockBuffer;
 /** A cursor on one of the driver's values, which decodes a step at a time. */
 final class DecodedLayer {
     /** Vector loops read and write past the last cell. */
-    static final int LENGTH = GridPatch.MAX_CELLS + 16;
+    static final int SLACK = 16;
+
+    static final int LENGTH = GridPatch.MAX_CELLS + SLACK;
 
     private final BlockBuffer buffer = new BlockBuffer();
     private final double[] values;
@@ -50,27 +52,29 @@ final class DecodedLayer {
         return values;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A packing that equals none still turns minus zero into zero.
     private void decode(long[] cells, float[] numbers) {
         if (!layer.givesFloats(step)) {
             layer.decode(step, values);
             return;
         }
-        Packing packing = layer.packing(step);
         if (layer.hasNonZeros(step)) {
             layer.floats(step, numbers, 0);
         }
+        spread(numbers, layer.packing(step), cells, layer.nonZero(step), layer.missing(step), values);
+    }
+
+    /** Writes the value of each cell, given the numbers of the non-zero ones, which must all be among them. */
+    @SuppressWarnings("ReferenceEquality") // A packing that equals none still turns minus zero into zero.
+    static void spread(
+            float[] numbers, Packing packing, long[] cells, long[] nonZero, long[] missing, double[] values) {
         // Minus zero is the number whose addition changes nothing.
         double offset = packing == Packing.NONE ? -0.0 : packing.offset();
-        if (Arrays.equals(cells, layer.nonZero(step))) {
+        if (Arrays.equals(cells, nonZero)) {
             widen(numbers, RowBitmaps.count(cells), packing.scale(), offset, values);
-            return;
+        } else {
+            SliceLoops.best()
+                    .spread(numbers, new SliceLoops.Frame(cells, nonZero, missing, packing.scale(), offset), values);
         }
-        SliceLoops.best()
-                .spread(
-                        numbers,
-                        new SliceLoops.Frame(cells, layer.nonZero(step), layer.missing(step), packing.scale(), offset),
-                        values);
     }
 
     private static void widen(float[] numbers, int count, double scale, double offset, double[] values) {

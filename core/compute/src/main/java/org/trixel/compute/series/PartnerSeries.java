@@ -2,6 +2,7 @@ package org.trixel.compute.series;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerColumns;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerRows;
@@ -10,6 +11,7 @@ import org.trixel.compute.cell.RowMap;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.piece.codec.value.FrameReader;
 
 /**
  * The partners of one footprint's cells in a join by {@code cell}. It keeps the values that were last gathered, since a
@@ -41,15 +43,40 @@ final class PartnerSeries {
         cellsOutside = map.countOutside(matrix.counted());
     }
 
-    /** By cell. Those of cells outside the chunk are undefined. */
-    double[] valuesOf(Expression.Value value, PartnerGrid partner, int step, int layer) {
+    /**
+     * By cell. Those of cells outside the chunk are undefined.
+     *
+     * @param numbers scratch space
+     */
+    double[] valuesOf(Expression.Value value, PartnerGrid partner, int step, int layer, float[] numbers) {
         Gathered known = latest.get(value);
         if (known == null || known.time != partner.timeOf(step) || known.layer != layer) {
-            known = new Gathered(partner.timeOf(step), layer, known == null ? new double[cellCount] : known.byCell);
-            map.gather(partner, step, layer, inChunk, known.byCell, 0);
-            CellRuns.copy(known.byCell, inChunk, known.byCell, cells);
+            double[] byCell = known == null ? new double[cellCount + DecodedLayer.SLACK] : known.byCell;
+            // An aligned join has one block open at a time, so it serves only one value.
+            boolean isAlone = latest.size() == (known == null ? 0 : 1);
+            if (!isAlone || !tryToDecode(map.alignedFrame(partner, step, layer), numbers, byCell)) {
+                map.gather(partner, step, layer, inChunk, byCell, 0);
+                CellRuns.copy(byCell, inChunk, byCell, cells);
+            }
+            known = new Gathered(partner.timeOf(step), layer, byCell);
             latest.put(value, known);
         }
         return known.byCell;
+    }
+
+    /** A partner on the driver's grid mostly has a patch of the same cells. */
+    private boolean tryToDecode(@Nullable FrameReader frame, float[] numbers, double[] byCell) {
+        if (frame == null || !frame.givesFloats()) {
+            return false;
+        }
+        long[] nonZero = frame.nonZero();
+        for (int row = 0; row < cells.length; row++) {
+            if ((nonZero[row] & ~cells[row]) != 0) {
+                return false;
+            }
+        }
+        frame.floats(numbers, 0);
+        DecodedLayer.spread(numbers, frame.packingOrNone(), cells, nonZero, frame.missing(), byCell);
+        return true;
     }
 }

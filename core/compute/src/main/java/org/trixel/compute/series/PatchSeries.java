@@ -7,6 +7,7 @@ import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.Moments;
+import org.trixel.compute.state.PairMoments;
 import org.trixel.job.Job;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
@@ -25,9 +26,13 @@ final class PatchSeries {
     /** By join. */
     final List<PartnerSeries> partners;
 
+    /** For each of the state's targets, and of its targets of pairs. */
+    final SlotTotals[] totals;
+
+    final SlotPairs[] pairs;
+
     private final ScanState state;
     private final int[] groupIndexes;
-    private final SlotTotals[] totals;
     private long keyOffset = NO_GROUPS;
 
     PatchSeries(
@@ -50,6 +55,9 @@ final class PatchSeries {
             totals[target] =
                     new SlotTotals((Moments) state.targets().get(target).state(), groupIndexes);
         }
+        pairs = state.pairTargets().stream()
+                .map(target -> new SlotPairs((PairMoments) target.state(), groupIndexes))
+                .toArray(SlotPairs[]::new);
     }
 
     private static CellCentres centresOf(PatchFootprint footprint, RectilinearGrid grid) {
@@ -63,20 +71,22 @@ final class PatchSeries {
         return centres;
     }
 
-    /** Those of each of the state's targets. */
-    SlotTotals[] totalsIn(int period, int category) {
+    /** Says whose values the totals take next. */
+    void enter(int period, int category) {
         long offset = state.chunk().keyOf(period, category, 0);
         if (offset != keyOffset) {
             flush();
             state.indexGroups(matrix.groups(), offset, groupIndexes);
             keyOffset = offset;
         }
-        return totals;
     }
 
     void flush() {
         for (int target = 0; keyOffset != NO_GROUPS && target < totals.length; target++) {
             totals[target].flush();
+        }
+        for (int target = 0; keyOffset != NO_GROUPS && target < pairs.length; target++) {
+            pairs[target].flush();
         }
         keyOffset = NO_GROUPS;
     }

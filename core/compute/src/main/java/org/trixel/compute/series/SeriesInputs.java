@@ -128,6 +128,6 @@ final class SeriesInputs {
         }
         return partnerSteps[join] == PartnerGrid.NO_STEP
                 ? null
-                : series.partners.get(join).valuesOf(value, partners.get(join), partnerSteps[join], layer);
+                : series.partners.get(join).valuesOf(value, partners.get(join), partnerSteps[join], layer, numbers);
     }
 }

@@ -1,13 +1,16 @@
 package org.trixel.compute.series;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.grid.GridScanner;
+import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.PositionalValues;
@@ -56,6 +59,7 @@ public final class SeriesScanner implements TileScanner {
     private final ExpressionProgram starts;
     private final ExpressionProgram nexts;
     private final RunningPatches running;
+    private final Supplier<SlotPairs.Scratch> scratch = Suppliers.memoize(SlotPairs.Scratch::new);
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     private final Map<PatchFootprint, PatchSeries> open = new LinkedHashMap<>();
     private final long bytesPerSlot;
@@ -71,11 +75,26 @@ public final class SeriesScanner implements TileScanner {
                 && job.formulas().runningColumns() <= MAX_RUNNING_COLUMNS
                 && !job.formulas().readsCellCoordinates()
                 && VisitCursor.decidesLayersAndCategories(job)
-                && new StatePlan(job.aggregates())
+                && (suitsMoments(job) || suitsPairs(job));
+    }
+
+    private static boolean suitsMoments(Job job) {
+        return new StatePlan(job.aggregates())
                         .onlyMoments()
                         .filter(parts -> parts.values().stream().allMatch(SlotTotals.SUPPORTED_PARTS::containsAll))
                         .isPresent()
                 && suitsGroups(job);
+    }
+
+    /**
+     * {@link GridScanner} is quicker if a filter keeps under a third of the cells. With running values, release 0.3 takes a
+     * scanner whose carries this one cannot read.
+     */
+    private static boolean suitsPairs(Job job) {
+        return job.where().isEmpty()
+                && !job.hasRunningValues()
+                && job.spaceGroups() instanceof GridCells
+                && new StatePlan(job.aggregates()).hasPairMomentsAndOnly(SlotTotals.SUPPORTED_PARTS);
     }
 
     /** Unless it must gather a stage's values, {@link GridScanner} is quicker where a node has few tiles of each trixel. */
@@ -104,13 +123,14 @@ public final class SeriesScanner implements TileScanner {
         matrices = new GroupMatrices(
                 job, state.chunk(), (RectilinearGrid) job.driver().schema().geometry());
         arguments = ExpressionProgram.withPositionalInputs(
-                Lists.transform(state.targets(), target -> filtered(job, target.argument())));
+                Lists.transform(GroupRouter.argumentsOf(state.targets(), state.pairTargets()), each -> filtered(job, each)));
         starts = ExpressionProgram.withPositionalInputs(
                 Lists.transform(job.formulas().running(), RunningValue::start));
         nexts = ExpressionProgram.withPositionalInputs(
                 Lists.transform(job.formulas().running(), RunningValue::next));
         running = new RunningPatches(state.carries(), job.formulas().runningColumns());
         bytesPerSlot = Integer.BYTES
+                + (long) SlotPairs.BYTES_PER_SLOT * state.pairTargets().size()
                 + state.targets().stream()
                         .mapToLong(target -> SlotTotals.bytesPerSlot((Moments) target.state()))
                         .sum();
@@ -224,12 +244,17 @@ public final class SeriesScanner implements TileScanner {
         if (category == ValueAxis.NONE) {
             return;
         }
-        SlotTotals[] totals = series.totalsIn(period, category);
+        series.enter(period, category);
         for (Slices slices : series.matrix.slices()) {
             YieldPoint.offer();
             inputs.evaluateByEntry(arguments, slices);
-            for (int target = 0; target < totals.length; target++) {
-                totals[target].add(arguments.output(target), slices);
+            int output = 0;
+            for (SlotTotals totals : series.totals) {
+                totals.add(arguments.output(output++), slices);
+            }
+            for (SlotPairs pairs : series.pairs) {
+                pairs.add(arguments.output(output), arguments.output(output + 1), slices, scratch.get());
+                output += 2;
             }
         }
     }

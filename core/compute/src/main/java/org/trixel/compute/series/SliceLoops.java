@@ -19,6 +19,13 @@ class SliceLoops {
     /** A step's row bitmaps, and how its numbers become values. */
     record Frame(long[] cells, long[] nonZero, long[] missing, double scale, double offset) {}
 
+    /** The worst that has happened to any of some products. Out of range, even its error may have been rounded. */
+    enum Products {
+        EXACT,
+        ROUNDED,
+        OUT_OF_RANGE
+    }
+
     static SliceLoops best() {
         return Holder.KERNELS.best();
     }
@@ -57,6 +64,21 @@ class SliceLoops {
         return slice.length();
     }
 
+    /** Writes each product, and what it has lost by rounding. It may run on to the end of a vector. */
+    Products multiply(double[] lefts, double[] rights, int count, double[] products, double[] errors) {
+        boolean isRounded = false;
+        for (int i = 0; i < count; i++) {
+            products[i] = lefts[i] * rights[i];
+            errors[i] = Math.fma(lefts[i], rights[i], -products[i]);
+            isRounded |= Math.abs(errors[i]) > 0;
+            if (Double.isInfinite(products[i])
+                    || (Math.abs(products[i]) < ExactSums.MIN_SAFE_PRODUCT && lefts[i] != 0 && rights[i] != 0)) {
+                return Products.OUT_OF_RANGE;
+            }
+        }
+        return isRounded ? Products.ROUNDED : Products.EXACT;
+    }
+
     /** Keeps the greatest of the values times a sign. */
     void raise(double[] values, double sign, Slices.Slice slice, int from, double[] maxima) {
         for (int i = from, slot = slice.firstSlot() + from; i < slice.length(); i++, slot++) {
@@ -74,7 +96,12 @@ class SliceLoops {
         double[] values = new double[GridPatch.MAX_CELLS];
         double[][] totals = new double[2][slice.length()];
         totals[1][Long.SIZE] = Double.NaN;
+        double[][] factors = {{0}, {0.1}, {Double.MAX_VALUE}};
+        Arrays.setAll(factors, i -> Arrays.copyOf(factors[i], Long.SIZE));
         return () -> {
+            for (double[] each : factors) {
+                var _ = loops.multiply(each, each, each.length, values, values);
+            }
             for (double[] each : totals) {
                 loops.spread(numbers, frame, values);
                 var _ = loops.add(values, slice, 0, each, each);

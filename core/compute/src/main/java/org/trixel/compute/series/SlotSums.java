@@ -30,6 +30,26 @@ final class SlotSums {
         }
     }
 
+    /** Adds each product as if it were never rounded. The last two arrays are scratch space. */
+    void addProducts(double[] lefts, double[] rights, Slices slices, double[] products, double[] errors) {
+        switch (SliceLoops.best().multiply(lefts, rights, slices.entryCount(), products, errors)) {
+            case EXACT -> add(products, slices);
+            case ROUNDED -> {
+                add(products, slices);
+                add(errors, slices);
+            }
+            case OUT_OF_RANGE -> slices.each().forEach(slice -> addEachProduct(lefts, rights, slice));
+        }
+    }
+
+    private void addEachProduct(double[] lefts, double[] rights, Slices.Slice slice) {
+        for (int i = 0, entry = slice.firstEntry(); i < slice.length(); i++, entry++) {
+            if (!Double.isNaN(lefts[entry]) && !Double.isNaN(rights[entry])) {
+                ofGroups.addProduct(groupIndexes[slice.firstSlot() + i], lefts[entry], rights[entry]);
+            }
+        }
+    }
+
     /** Adds the sums to their groups, and starts again. */
     void flush() {
         for (int slot = 0; slot < groupIndexes.length; slot++) {

@@ -11,6 +11,7 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import org.trixel.compute.exact.ExactSums;
 import org.trixel.piece.GridPatch;
 
 /** {@link SliceLoops} with the Vector API. */
@@ -82,6 +83,33 @@ final class VectorSliceLoops extends SliceLoops {
             newLow.intoArray(lows, slot + from);
         }
         return super.add(values, slice, from, highs, lows);
+    }
+
+    /** Stale values after the last can only make the outcome seem worse. */
+    @Override
+    Products multiply(double[] lefts, double[] rights, int count, double[] products, double[] errors) {
+        DoubleVector zero = DoubleVector.zero(DOUBLES);
+        DoubleVector least = DoubleVector.broadcast(DOUBLES, ExactSums.MIN_SAFE_PRODUCT);
+        DoubleVector lost = zero;
+        DoubleVector tiny = zero;
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector left = DoubleVector.fromArray(DOUBLES, lefts, i);
+            DoubleVector right = DoubleVector.fromArray(DOUBLES, rights, i);
+            DoubleVector product = left.mul(right);
+            DoubleVector error = left.fma(right, product.neg());
+            product.intoArray(products, i);
+            error.intoArray(errors, i);
+            // The error of a product that has overflowed is infinite.
+            lost = lost.add(zero.blend(error.abs(), error.compare(EQ, error)));
+            tiny = tiny.add(zero.blend(least, least.compare(GT, product.abs()))
+                    .blend(zero, left.compare(EQ, zero))
+                    .blend(zero, right.compare(EQ, zero)));
+        }
+        double allLost = lost.reduceLanes(VectorOperators.ADD);
+        if (allLost > Double.MAX_VALUE || tiny.compare(GT, zero).anyTrue()) {
+            return Products.OUT_OF_RANGE;
+        }
+        return allLost > 0 ? Products.ROUNDED : Products.EXACT;
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.exact.CentralMoments;
 import org.trixel.compute.exact.ExactSums;
 import org.trixel.compute.wire.WireReader;
@@ -13,12 +14,20 @@ import org.trixel.compute.wire.WireWriter;
  * The state behind {@code cov}, {@code slope} and {@code corr}: for each group, the count of its pairs, and the exact
  * sums of both values, of their products, and of whichever squares the job needs.
  */
-final class PairMoments implements PairState {
+public final class PairMoments implements PairState {
     /** Whose squares may be kept. */
     enum Side {
         FIRST,
         SECOND
     }
+
+    /** For a fast path to add to. Squares that the job does not need are null. */
+    public record Sums(
+            ExactSums firsts,
+            ExactSums seconds,
+            ExactSums products,
+            @Nullable ExactSums firstSquares,
+            @Nullable ExactSums secondSquares) {}
 
     private final boolean squaresFirsts;
     private final boolean squaresSeconds;
@@ -79,6 +88,19 @@ final class PairMoments implements PairState {
                 }
             }
         }
+    }
+
+    public Sums sums() {
+        return new Sums(
+                firstSums,
+                secondSums,
+                products,
+                squaresFirsts ? firstSquares : null,
+                squaresSeconds ? secondSquares : null);
+    }
+
+    public void addCount(int groupIndex, long more) {
+        counts[groupIndex] += more;
     }
 
     /** The products of float32 values are exact in float64. */

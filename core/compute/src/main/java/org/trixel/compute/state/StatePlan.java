@@ -117,6 +117,14 @@ public final class StatePlan {
         return Optional.of(parts).filter(_ -> squares.isEmpty() && maxima.isEmpty() && ranks.isEmpty());
     }
 
+    /** Whether it has {@link PairMoments}, and otherwise only {@link Moments} of some parts. */
+    public boolean hasPairMomentsAndOnly(Set<Moments.Part> allowed) {
+        return !squares.isEmpty()
+                && maxima.isEmpty()
+                && ranks.isEmpty()
+                && parts.values().stream().allMatch(allowed::containsAll);
+    }
+
     /** What its quantiles need: one for each, or two if it is interpolated. */
     public List<Rank> ranks() {
         return ranks;
