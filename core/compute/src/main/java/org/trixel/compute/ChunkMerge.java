@@ -63,7 +63,7 @@ public final class ChunkMerge {
     private final Job job;
     private final Chunk chunk;
     private final AggregateStates states;
-    private final List<QuantileSelection> selections;
+    private final List<QuantileSelection> selections = new ArrayList<>();
     private final CellCounts cellCounts;
     /** Only for a sparse chunk. In a dense one, a group's index is its key. */
     private final GroupTable sparseGroups;
@@ -87,9 +87,11 @@ public final class ChunkMerge {
         MemoryAccount.current().add(MemoryUse.FORMULAS, programBytes(job));
         StatePlan plan = new StatePlan(job.aggregates());
         states = new AggregateStates(plan);
-        selections = plan.ranks().stream()
-                .map(rank -> new QuantileSelection(rank.ofCount()))
-                .toList();
+        for (int rank = 0; rank < plan.ranks().size(); rank++) {
+            int leader = plan.leaderOf(rank);
+            selections.add(new QuantileSelection(
+                    plan.ranks().get(rank).ofCount(), leader < rank ? selections.get(leader) : null));
+        }
         cellCounts = new CellCounts(job);
         long bytesPerGroup = bytesPerGroup(job, plan);
         sparseGroups = new GroupTable(chunk, /* isPaged= */ false, bytesPerGroup, this::grow);
@@ -257,7 +259,7 @@ public final class ChunkMerge {
         }
         passesDone++;
         makeRoom();
-        selections.forEach(selection -> {
+        selections.reversed().forEach(selection -> {
             YieldPoint.offer();
             selection.narrow();
         });

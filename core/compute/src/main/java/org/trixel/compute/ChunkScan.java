@@ -81,10 +81,11 @@ public final class ChunkScan {
                 : new PlainScanner(job, state);
     }
 
-    /** Has it finish the groups that lie in one tile, if the catalog has a format whose mergers all read those. */
+    /** Has it finish the groups that lie in one tile, and send no histogram twice, if the catalog has a format whose mergers all read those. */
     public ChunkScan finishingWholeGroupsAt(int format) {
         if (format >= FIRST_FORMAT_OF_FINISHED_GROUPS) {
             state.finishWholeGroups();
+            state.shareHistograms();
         }
         return this;
     }

@@ -22,7 +22,7 @@ class QuantilesTest {
             from: d
             time: [2020-02-28, 2020-03-02]
             group: {%s}
-            compute: {a: 'quantile(d.a, 0.9)', b: 'quantile(d.b - 0.5, 0.3, "linear")'}
+            compute: {a: 'quantile(d.a, 0.9)', b: 'quantile(d.b - 0.5, 0.3, "linear")', c: 'quantile(d.a, 0.4)'}
             """;
 
     static IntStream seeds() {

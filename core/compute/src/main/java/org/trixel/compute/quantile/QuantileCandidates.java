@@ -3,8 +3,11 @@ package org.trixel.compute.quantile;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.Bitmaps;
@@ -20,6 +23,8 @@ import org.trixel.model.work.MemoryUse;
  *
  * <p>A scanner that can tell when it has seen a group's last cell has the values {@linkplain #startListing listed} until then. If they
  * are all that the group has in any tile, the answer is selected here, and is sent as a histogram whose values are all that one.
+ *
+ * <p>In the first pass, all ranks of one expression have the same histograms. So later ones are its {@link Follower}s.
  */
 public final class QuantileCandidates implements ValueState {
     /** For the lists of all a job's quantiles. */
@@ -28,12 +33,36 @@ public final class QuantileCandidates implements ValueState {
     private static final long NO_KEY = Long.MIN_VALUE;
     private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
+    /** Another rank among the same values. It keeps only the answers of whole groups. */
+    public final class Follower {
+        private final LongUnaryOperator rankOfCount;
+        private long[] answerKeys = {};
+
+        private Follower(LongUnaryOperator rankOfCount) {
+            this.rankOfCount = rankOfCount;
+        }
+
+        /** As {@link QuantileCandidates#answer}. */
+        public double answer(int group) {
+            return answered[group] && histograms.count(group) > 0
+                    ? KeyRange.valueOf(answerKeys[group])
+                    : QuantileCandidates.this.answer(group);
+        }
+
+        /** @param repeatsHistograms whether the merger may be one that does not look for them at the first rank */
+        public int write(int[] groupIndexes, boolean repeatsHistograms, WireWriter out) {
+            return QuantileCandidates.this.write(groupIndexes, group -> answerKeys[group], repeatsHistograms, out);
+        }
+    }
+
     private final LongUnaryOperator rankOfCount;
+    private final List<Follower> followers = new ArrayList<>();
     private final boolean mayShareValues;
     private final GroupHistograms histograms;
     private final KeyLists lists;
     private final QuickSelect selector = new QuickSelect();
     private long[] keys = {};
+    private long[] copy = {};
     private boolean[] answered = {};
     private boolean isListing;
 
@@ -42,11 +71,15 @@ public final class QuantileCandidates implements ValueState {
     /** The floor of each of those, and the mask of the bits that its keys share, side by side. The first pair is for no group. */
     private final long[] prefixes;
 
-    /** @param rankOfCount gives the wanted rank, from 1, among so many values */
+    /**
+     * @param listers how many of the quantiles follow no other
+     * @param rankOfCount gives the wanted rank, from 1, among so many values
+     */
     public QuantileCandidates(
             QuantileQuery query,
             int quantile,
             int quantiles,
+            int listers,
             LongUnaryOperator rankOfCount,
             int groupsOfChunk,
             boolean mayShareValues) {
@@ -54,7 +87,7 @@ public final class QuantileCandidates implements ValueState {
         this.mayShareValues = mayShareValues;
         // A dense histogram has two buckets for each slot, which is more than should cross between sites.
         histograms = new GroupHistograms(query.bucketLimit(groupsOfChunk, quantiles) / (mayShareValues ? 1 : 2));
-        lists = new KeyLists(LIST_BYTES / quantiles);
+        lists = new KeyLists(LIST_BYTES / listers);
         keyRanges = query.isFirst() ? null : query.keyRanges()[quantile];
         prefixes = new long[2 * query.keys().length + 2];
         for (int group = NO_GROUP; keyRanges != null && group < keyRanges.length; group++) {
@@ -64,8 +97,15 @@ public final class QuantileCandidates implements ValueState {
         }
     }
 
+    /** Only in the first pass, and before it has any group. */
+    public Follower follow(LongUnaryOperator otherRankOfCount) {
+        followers.add(new Follower(otherRankOfCount));
+        return followers.getLast();
+    }
+
     @Override
     public void grow(int capacity) {
+        followers.forEach(follower -> follower.answerKeys = Arrays.copyOf(follower.answerKeys, capacity));
         histograms.grow(capacity);
         answered = Arrays.copyOf(answered, capacity);
         lists.grow(keyRanges == null ? capacity : 0);
@@ -94,16 +134,28 @@ public final class QuantileCandidates implements ValueState {
         checkState(length == 0 || !answered[group], "A group got values after it was settled");
         boolean selects = isWhole && histograms.hasOneKey(group);
         if (selects && length > 0) {
-            long copies = histograms.count(group);
-            long place = rankOfCount.applyAsLong(length + copies) - 1;
-            histograms.replace(
-                    group,
-                    selector.select(lists.take(group), length, histograms.onlyKey(group), copies, place),
-                    length + copies);
+            long[] listed = lists.take(group);
+            for (Follower follower : followers) {
+                copy = copy.length < listed.length ? new long[listed.length] : copy;
+                System.arraycopy(listed, 0, copy, 0, length);
+                follower.answerKeys[group] = select(group, copy, length, follower.rankOfCount);
+            }
+            histograms.replace(group, select(group, listed, length, rankOfCount), length + histograms.count(group));
+        } else if (selects && !answered[group]) {
+            for (Follower follower : followers) {
+                follower.answerKeys[group] = histograms.onlyKey(group);
+            }
         } else if (length > 0) {
             histograms.histogramOf(group, leastShift(group)).addAll(lists.take(group), length);
         }
         answered[group] |= selects;
+    }
+
+    /** Among some keys, which it spoils, and the copies of the group's only other one. */
+    private long select(int group, long[] listed, int length, LongUnaryOperator rank) {
+        long copies = histograms.count(group);
+        return selector.select(
+                listed, length, histograms.onlyKey(group), copies, rank.applyAsLong(length + copies) - 1);
     }
 
     @Override
@@ -199,14 +251,19 @@ public final class QuantileCandidates implements ValueState {
 
     @Override
     public int write(int[] groupIndexes, WireWriter out) {
+        return write(groupIndexes, histograms::onlyKey, /* writesHistograms= */ true, out);
+    }
+
+    private int write(int[] groupIndexes, IntToLongFunction answerKeys, boolean writesHistograms, WireWriter out) {
         int rawBytes = 0;
         for (int group : groupIndexes) {
             int start = out.size();
-            if (histograms.count(group) == 0) {
+            if (histograms.count(group) == 0 || !(answered[group] || writesHistograms)) {
                 out.writeUnsigned(0);
             } else if (answered[group]) {
+                long key = answerKeys.applyAsLong(group);
                 // Any shift that loses no digit will do, and the largest is the shortest.
-                histograms.write(group, Long.numberOfTrailingZeros(histograms.onlyKey(group)) % Long.SIZE, out);
+                KeyHistogram.writeOne(key, histograms.count(group), Long.numberOfTrailingZeros(key) % Long.SIZE, out);
             } else if (histograms.write(group, leastShift(group), out) < countingShift(group)) {
                 rawBytes += out.size() - start;
             }
@@ -222,6 +279,6 @@ public final class QuantileCandidates implements ValueState {
 
     @Override
     public long bytesHeld() {
-        return histograms.bytesHeld() + lists.bytesHeld();
+        return histograms.bytesHeld() + lists.bytesHeld() + (long) Long.BYTES * followers.size() * answered.length;
     }
 }

@@ -21,9 +21,13 @@ public final class QuantileSelection {
     private @Nullable Search[] searches = {};
     private double[] answers = {};
 
+    /** In the first pass, an earlier rank of the same values. Scans may send their histograms for that one alone. */
+    private @Nullable QuantileSelection leader;
+
     /** @param rankOfCount gives the wanted rank, from 1, among so many values */
-    public QuantileSelection(LongUnaryOperator rankOfCount) {
+    public QuantileSelection(LongUnaryOperator rankOfCount, @Nullable QuantileSelection leader) {
         this.rankOfCount = rankOfCount;
+        this.leader = leader;
     }
 
     public void grow(int capacity) {
@@ -49,12 +53,13 @@ public final class QuantileSelection {
         }
     }
 
-    /** Ends a pass, in which every tile must have been merged once. */
+    /** Ends a pass, in which every tile must have been merged once. Its leader must not have ended it yet. */
     public void narrow() {
         for (int groupIndex = 0; groupIndex < answers.length; groupIndex++) {
-
             Search search = searches[groupIndex];
-            long count = histograms == null ? 0 : histograms.count(groupIndex);
+            // Its own are complete if the group was answered by its scan, or every scan repeated the leader's.
+            QuantileSelection source = leader != null && count(groupIndex) < leader.count(groupIndex) ? leader : this;
+            long count = source.count(groupIndex);
             if (search != null && search.count() != count) {
                 throw new TrixelException(
                         ErrorCode.INTERNAL,
@@ -62,12 +67,17 @@ public final class QuantileSelection {
                         count,
                         search.count());
             }
-            if (histograms != null && count > 0) {
+            if (source.histograms != null && count > 0) {
                 long rank = search != null ? search.rank() : rankOfCount.applyAsLong(count);
-                narrow(groupIndex, histograms.bucketOfRank(groupIndex, rank), rank);
+                narrow(groupIndex, source.histograms.bucketOfRank(groupIndex, rank), rank);
             }
         }
         histograms = null;
+        leader = null;
+    }
+
+    private long count(int groupIndex) {
+        return histograms == null ? 0 : histograms.count(groupIndex);
     }
 
     private void narrow(int groupIndex, KeyHistogram.Bucket bucket, long rank) {

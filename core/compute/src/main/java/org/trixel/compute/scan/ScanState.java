@@ -4,11 +4,16 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.trixel.compute.eval.EntryEvaluator;
 import org.trixel.compute.quantile.QuantileCandidates;
 import org.trixel.compute.quantile.QuantileQuery;
@@ -76,12 +81,16 @@ public final class ScanState {
     /** Where the pairs' states stand among the others, in a partial. */
     private final int firstRankTarget;
 
+    /** For each rank. They return their raw bytes. */
+    private final List<ToIntFunction<int[]>> rankWriters = new ArrayList<>();
+
     private final CellCounts cellCounts;
     private final GroupTable groups;
     private Optional<WholeGroupFinder> wholeGroups;
     private final Supplier<EntryEvaluator> evaluator;
     private final boolean isMergerAtSite;
     private boolean finishesGroups;
+    private boolean repeatsHistograms = true;
     private final CarryExchange carries = new CarryExchange();
     private final WireWriter out = new WireWriter();
     private Runnable flush = () -> {};
@@ -89,14 +98,13 @@ public final class ScanState {
 
     public ScanState(Job job, Chunk chunk, byte[] queryBytes, boolean mayShareValues) {
         StatePlan plan = new StatePlan(job.aggregates());
-        int quantiles = plan.ranks().size();
         this.job = job;
         this.chunk = chunk;
         isMergerAtSite = mayShareValues;
         if (queryBytes.length > 0) {
             MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * queryBytes.length);
         }
-        this.quantileQuery = QuantileQuery.parse(queryBytes, quantiles);
+        this.quantileQuery = QuantileQuery.parse(queryBytes, plan.ranks().size());
         this.cellCounts = new CellCounts(job);
         AggregateStates aggregates = new AggregateStates(plan);
         if (quantileQuery.isFirst()) {
@@ -105,20 +113,7 @@ public final class ScanState {
                     (pair, state) -> pairTargets.add(new PairTarget(pair, state)));
         }
         firstRankTarget = targets.size();
-
-        for (int quantile = 0; quantile < quantiles; quantile++) {
-            QuantileCandidates candidates = new QuantileCandidates(
-                    quantileQuery,
-                    quantile,
-                    quantiles,
-                    plan.ranks().get(quantile).ofCount(),
-                    GroupTable.maxGroups(chunk),
-                    mayShareValues);
-            if (quantileQuery.isFirst()) {
-                firstPassQuantiles.add(candidates);
-            }
-            targets.add(new Target(plan.ranks().get(quantile).argument(), candidates));
-        }
+        List<IntToDoubleFunction> answers = addQuantiles(plan);
         groups = new GroupTable(
                 chunk,
                 quantileQuery.isFirst() && !chunk.isSparse(),
@@ -126,11 +121,45 @@ public final class ScanState {
                 capacity -> states().forEach(state -> state.grow(capacity)));
         wholeGroups = firstPassQuantiles.isEmpty() ? Optional.empty() : WholeGroupFinder.of(job, chunk);
         evaluator = Suppliers.memoize(
-                () -> aggregates.evaluator(job, Lists.transform(firstPassQuantiles, quantile -> quantile::answer)));
+                () -> aggregates.evaluator(job, answers));
         clearGroups();
         for (int i = 0; !chunk.isSparse() && i < quantileQuery.keys().length; i++) {
             openInSpace.set((int) (quantileQuery.keys()[i] % chunk.spaceCount()));
         }
+    }
+
+    /** Returns the answers of each rank. */
+    private List<IntToDoubleFunction> addQuantiles(StatePlan plan) {
+        int quantiles = plan.ranks().size();
+        int listers = (int) IntStream.range(0, quantiles).map(plan::leaderOf).distinct().count();
+        List<IntToDoubleFunction> answers = new ArrayList<>();
+        Map<Expression, QuantileCandidates> leaders = new HashMap<>();
+        for (int quantile = 0; quantile < quantiles; quantile++) {
+            StatePlan.Rank rank = plan.ranks().get(quantile);
+            QuantileCandidates leader = leaders.get(rank.argument());
+            if (leader != null) {
+                QuantileCandidates.Follower follower = leader.follow(rank.ofCount());
+                answers.add(follower::answer);
+                rankWriters.add(groupIndexes -> follower.write(groupIndexes, repeatsHistograms, out));
+                continue;
+            }
+            QuantileCandidates candidates = new QuantileCandidates(
+                    quantileQuery,
+                    quantile,
+                    quantiles,
+                    listers,
+                    rank.ofCount(),
+                    GroupTable.maxGroups(chunk),
+                    isMergerAtSite);
+            if (quantileQuery.isFirst()) {
+                firstPassQuantiles.add(candidates);
+                leaders.put(rank.argument(), candidates);
+            }
+            targets.add(new Target(rank.argument(), candidates));
+            answers.add(candidates::answer);
+            rankWriters.add(groupIndexes -> candidates.write(groupIndexes, out));
+        }
+        return answers;
     }
 
     /** In the order in which a partial holds them. */
@@ -171,6 +200,11 @@ public final class ScanState {
         }
     }
 
+    /** From now on, the first pass gives one histogram of a group for all the ranks of an expression. */
+    public void shareHistograms() {
+        repeatsHistograms = false;
+    }
+
     /** Before a scanner is given the tile. */
     public void enter(TileInput tile) {
         wholeGroups.ifPresent(whole -> whole.add(tile));
@@ -189,7 +223,7 @@ public final class ScanState {
         return pairTargets;
     }
 
-    /** None in a later pass. */
+    /** One for each expression that has ranks, and none in a later pass. */
     public List<QuantileCandidates> firstPassQuantiles() {
         return firstPassQuantiles;
     }
@@ -269,18 +303,26 @@ public final class ScanState {
         groups.writeKeys(groupIndexes, out);
         int rawBytes = 0;
         for (GroupState state : states()) {
-            rawBytes += state.write(groupIndexes, out);
-            // The buffer doubles as it grows, and is then copied.
-            MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
+            rawBytes += state instanceof QuantileCandidates ? 0 : state.write(groupIndexes, out);
+            chargePartial();
+        }
+        for (ToIntFunction<int[]> writer : rankWriters) {
+            rawBytes += writer.applyAsInt(groupIndexes);
+            chargePartial();
         }
         rawBytes += job.hasRunningValues() ? carries.drain(out) : 0;
         if (Bitmaps.count(finished) > 0) {
             FinishedGroups.write(
                     groups, finished, evaluator.get().evaluate(Bitmaps.list(finished, 0, groups.size())), out);
         }
-        MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
+        chargePartial();
         clearGroups();
         return new Partial(out.toBytes(), rawBytes);
+    }
+
+    /** The buffer doubles as it grows, and is then copied. */
+    private void chargePartial() {
+        MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
     }
 
     /** Adds all of a partial of the same aggregates, of which none is a quantile. Each group must have a key here. */

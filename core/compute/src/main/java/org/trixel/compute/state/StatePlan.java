@@ -2,6 +2,7 @@ package org.trixel.compute.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -128,6 +129,11 @@ public final class StatePlan {
     /** What its quantiles need: one for each, or two if it is interpolated. */
     public List<Rank> ranks() {
         return ranks;
+    }
+
+    /** The number of the first of the {@link #ranks} that has this one's expression. */
+    public int leaderOf(int rank) {
+        return Lists.transform(ranks, Rank::argument).indexOf(ranks.get(rank).argument());
     }
 
     int firstRankOf(Aggregate quantile) {
