@@ -120,8 +120,7 @@ public final class ScanState {
                 plan.bytesPerGroup(),
                 capacity -> states().forEach(state -> state.grow(capacity)));
         wholeGroups = firstPassQuantiles.isEmpty() ? Optional.empty() : WholeGroupFinder.of(job, chunk);
-        evaluator = Suppliers.memoize(
-                () -> aggregates.evaluator(job, answers));
+        evaluator = Suppliers.memoize(() -> aggregates.evaluator(job, answers));
         clearGroups();
         for (int i = 0; !chunk.isSparse() && i < quantileQuery.keys().length; i++) {
             openInSpace.set((int) (quantileQuery.keys()[i] % chunk.spaceCount()));
@@ -131,7 +130,8 @@ public final class ScanState {
     /** Returns the answers of each rank. */
     private List<IntToDoubleFunction> addQuantiles(StatePlan plan) {
         int quantiles = plan.ranks().size();
-        int listers = (int) IntStream.range(0, quantiles).map(plan::leaderOf).distinct().count();
+        int listers = (int)
+                IntStream.range(0, quantiles).map(plan::leaderOf).distinct().count();
         List<IntToDoubleFunction> answers = new ArrayList<>();
         Map<Expression, QuantileCandidates> leaders = new HashMap<>();
         for (int quantile = 0; quantile < quantiles; quantile++) {

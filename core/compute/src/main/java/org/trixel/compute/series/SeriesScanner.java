@@ -122,8 +122,8 @@ public final class SeriesScanner implements TileScanner {
         inputs = new SeriesInputs(job, visit);
         matrices = new GroupMatrices(
                 job, state.chunk(), (RectilinearGrid) job.driver().schema().geometry());
-        arguments = ExpressionProgram.withPositionalInputs(
-                Lists.transform(GroupRouter.argumentsOf(state.targets(), state.pairTargets()), each -> filtered(job, each)));
+        arguments = ExpressionProgram.withPositionalInputs(Lists.transform(
+                GroupRouter.argumentsOf(state.targets(), state.pairTargets()), each -> filtered(job, each)));
         starts = ExpressionProgram.withPositionalInputs(
                 Lists.transform(job.formulas().running(), RunningValue::start));
         nexts = ExpressionProgram.withPositionalInputs(

@@ -33,7 +33,8 @@ public class BitmapLoops {
         for (int next = start; mixed != 0; mixed &= mixed - 1) {
             int word = Integer.numberOfTrailingZeros(mixed);
             int present = bytes[next++] & 0xFF;
-            bitmap[word] = EdgeCodedBitmap.wordOf(LittleEndian.longAt(bytes, Math.min(at, last)), present) & cells[word];
+            bitmap[word] =
+                    EdgeCodedBitmap.wordOf(LittleEndian.longAt(bytes, Math.min(at, last)), present) & cells[word];
             at += Integer.bitCount(present);
         }
         return at - first;
