@@ -49,14 +49,32 @@ final class ColumnSums {
             sums[places[i]] = 0;
         }
         for (int i = 0; !areColumns && i < count; i++) {
-            double total = 0;
-            for (int place = places[i], end = classes.endOfClass(place); place < end; place++) {
-                total += sums[place];
-                sums[place] = 0;
-            }
-            totals[i] = total;
+            totals[i] = drainRun(places[i], classes.endOfClass(places[i]));
         }
         forgetTerms();
+    }
+
+    /** A whole row's additions would wait for each other, were they to one total. */
+    private double drainRun(int place, int end) {
+        double first = 0;
+        double second = 0;
+        double third = 0;
+        double fourth = 0;
+        for (; end - place >= 4; place += 4) {
+            first += sums[place];
+            second += sums[place + 1];
+            third += sums[place + 2];
+            fourth += sums[place + 3];
+            sums[place] = 0;
+            sums[place + 1] = 0;
+            sums[place + 2] = 0;
+            sums[place + 3] = 0;
+        }
+        for (; place < end; place++) {
+            first += sums[place];
+            sums[place] = 0;
+        }
+        return first + second + (third + fourth);
     }
 
     /** Lists the place and sum of each column that has one, returns how many those are, and starts again. */

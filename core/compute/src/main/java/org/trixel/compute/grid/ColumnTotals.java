@@ -83,7 +83,7 @@ final class ColumnTotals {
         Layer only = sum.isOneValue() ? at.driver(terms[0].term.value()).layer() : null;
         StoredFrames stored = only == null ? null : only.frames();
         int left = -1 >>> from - to << from;
-        if (stored != null && mayDefer && SparseAdder.suits(stored, from, to)) {
+        if (stored != null && (mayDefer ? SparseAdder.suits(stored, from, to) : SparseAdder.mayTake(stored, from))) {
             left &= addSparse(stored, from, to, classes, kept);
         }
         int declined = 0;

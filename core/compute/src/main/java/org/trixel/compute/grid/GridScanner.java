@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerScratch;
@@ -57,8 +56,10 @@ public final class GridScanner implements TileScanner {
     private final PeriodFinder periods;
     private final GroupRouter router;
     private final GridPipeline pipeline;
-    /** Whether the time of a step can decide its category, or which layers it reads. */
-    private final boolean variesBySteps;
+    /** Whether the time of a step can decide which layers it reads, and its category. */
+    private final boolean selectsByTime;
+
+    private final boolean categorisesByTime;
 
     private final VisitCursor visit;
     private final Supplier<PlainScanner> plain;
@@ -103,10 +104,10 @@ public final class GridScanner implements TileScanner {
         periods = new PeriodFinder(state.chunk());
         router = new GroupRouter(state);
         pipeline = new GridPipeline(job, state, router);
-        variesBySteps = Stream.concat(
-                        job.grouping().by().keys().stream(),
-                        job.formulas().selections().stream().flatMap(selection -> selection.coordinates().stream()))
+        selectsByTime = job.formulas().selections().stream()
+                .flatMap(selection -> selection.coordinates().stream())
                 .anyMatch(VisitCursor::readsTime);
+        categorisesByTime = job.grouping().by().keys().stream().anyMatch(VisitCursor::readsTime);
         axes = new RectangleAxes(job, state.chunk());
         visit = new VisitCursor(job, state.chunk());
         settler = QuantileSettler.of(state);
@@ -222,21 +223,29 @@ public final class GridScanner implements TileScanner {
         int[] periodOfStep = stepMatches.periods();
         for (int from = stepMatches.first(), to; from < stepMatches.end(); from = to) {
             to = from + 1;
-            while (!variesBySteps && to < stepMatches.end() && periodOfStep[to] == periodOfStep[from]) {
-                to++;
-            }
             if (periodOfStep[from] != PeriodFinder.OUTSIDE) {
+                int next = categoryAt(from);
+                while (!selectsByTime
+                        && to < stepMatches.end()
+                        && periodOfStep[to] == periodOfStep[from]
+                        && (!categorisesByTime || categoryAt(to) == next)) {
+                    to++;
+                }
                 at.moveTo(from);
                 if (countsCells) {
                     at.count(from, to, state.cellCounts());
                 }
-                int next = visit.category();
                 if (next != ValueAxis.NONE && !isRuledOut) {
                     changeGroups(periodOfStep[from], next);
                     pipeline.add(at, from, to);
                 }
             }
         }
+    }
+
+    private int categoryAt(int step) {
+        at.moveTo(step);
+        return visit.category();
     }
 
     private void changeGroups(int nextPeriod, int nextCategory) {

@@ -250,6 +250,12 @@ public final class FrameReader {
         return read;
     }
 
+    /** Of any frame. The cursor does not move. */
+    boolean mayHavePlainFloats(int frame) {
+        int first = in.array()[starts[frame]] & 0xFF;
+        return FrameBitmaps.planesIn(first) == 0 && first >> FrameEncoder.CODING_SHIFT < ValueCoding.FLOAT64.ordinal();
+    }
+
     /** Tells from any frame's flags alone. The cursor does not move. */
     public boolean hasOnlyWholeNumbers(int frame) {
         int first = in.array()[starts[frame]] & 0xFF;

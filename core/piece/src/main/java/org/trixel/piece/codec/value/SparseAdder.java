@@ -109,6 +109,11 @@ public final class SparseAdder {
         return !frame.hasPlanes() && !(mayBeDense && stored.at(from).nonZeroCount() == count);
     }
 
+    /** By its flags alone. A single step is quicker here than in an {@link OctetAdder}, even if it is dense. */
+    public static boolean mayTake(StoredFrames stored, int step) {
+        return stored.frames().mayHavePlainFloats(stored.frameOfStep()[step]);
+    }
+
     /**
      * Chooses the kept cells of a range of steps, and begins a bitmap for each from {@code counted[at]} on. If there is a range
      * of values, those are right only after {@link #add}. Returns a bit for each step that it declines, whose bitmap is empty.
