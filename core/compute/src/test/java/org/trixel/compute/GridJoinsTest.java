@@ -189,6 +189,24 @@ class GridJoinsTest {
         }
     }
 
+    /** As a tile would if it were given a neighbour's patches beside its own halo. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void aPartnerMayHaveItsCellsTwice(int seed) {
+        Random random = new Random(seed);
+        RandomArchives draw = new RandomArchives(random);
+        Map<String, Archive> archives =
+                Map.of("d", draw.grid("d", Schema.Timing.INSTANTS), "q", draw.grid("q", Schema.Timing.TIMELESS));
+        Store store = new Store(archives, new Tiling(3, Calendar.DAY_MILLIS), random);
+        Job job = RandomJobs.bind(
+                SUMS.formatted("dataset: q, match: cell", "1", "degrees: 7", "x: sum(lat + p.a), y: 'at_max(lat, p.b)'"),
+                archives);
+        Answer expected = ShuffledRun.run(job, store, random, ChunkScan::new);
+        store.repeatPatchesOf("q");
+        assertThat(ShuffledRun.run(job, store, random, ChunkScan::new).firstDifferenceFrom(expected))
+                .isEmpty();
+    }
+
     private static String arguments(String match, Random random) {
         String reduce = ", reduce: " + pick(random, "count", "sum", "mean", "mean", "min", "max");
         String within = pick(random, "", ", within: 1h", ", within: 3h");

@@ -39,6 +39,10 @@ final class Store {
         });
     }
 
+    void repeatPatchesOf(String dataset) {
+        requireNonNull(patches.get(dataset)).values().forEach(list -> list.addAll(List.copyOf(list)));
+    }
+
     Tiling tiling() {
         return tiling;
     }

@@ -173,6 +173,7 @@ public final class PartnerGrid {
     private final OpenLayer[] nearbyLayers;
     private final double[][] nearbyValues;
     private final long[] some = new long[GridPatch.ROWS];
+    private final long[] unpicked = new long[GridPatch.ROWS];
     private final PartnerScratch scratch;
     private final BlockBuffer alignedBuffer = new BlockBuffer();
     private double[] decoded = {};
@@ -290,15 +291,14 @@ public final class PartnerGrid {
         if (picker == null) {
             picker = new CellPicker();
         }
-        int left = RowBitmaps.count(cells);
-        for (Part part = partsOf(block)[step]; left > 0; part = part.next) {
+        System.arraycopy(cells, 0, unpicked, 0, unpicked.length);
+        for (Part part = partsOf(block)[step]; !RowBitmaps.isEmpty(unpicked); part = part.next) {
             if (part == null) {
                 throw haloIsIncomplete();
             }
-            int count = RowBitmaps.intersect(cells, part.source.rows, some);
-            if (count > 0) {
+            if (RowBitmaps.intersect(unpicked, part.source.rows, some) > 0) {
                 picker.pick(layerOf(part, layer), step - part.firstStep, some);
-                left -= count;
+                RowBitmaps.subtract(unpicked, some, NO_CELLS, unpicked, 0);
             }
         }
         return picker.block();

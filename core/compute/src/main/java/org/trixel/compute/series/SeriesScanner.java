@@ -93,7 +93,7 @@ public final class SeriesScanner implements TileScanner {
     private static boolean suitsPairs(Job job) {
         return job.where().isEmpty()
                 && !job.hasRunningValues()
-                && job.spaceGroups() instanceof GridCells
+                && (job.spaceGroups() instanceof GridCells || job.spaceGroups() instanceof MergedLattice)
                 && new StatePlan(job.aggregates()).hasPairMomentsAndOnly(SlotTotals.SUPPORTED_PARTS);
     }
 
