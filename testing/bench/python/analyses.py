@@ -86,6 +86,17 @@ ANALYSES = {
         " restart: year, group: {grid: daily, time: year}, compute: {x: max(cold)}}",
         longest_cold_spell,
     ),
+    "moving mean": (
+        "daily",
+        f"{{from: daily, {TIME}, group: {{grid: daily}}, compute: {{x: max(near.t)}}, join: {{near: {{dataset: daily,"
+        " match: window, rows: 0, columns: 0, within: 15d, reduce: mean, halo: exchange}}}",
+        lambda data: data.t.rolling(time=31, center=True, min_periods=1).mean().max("time"),
+    ),
+    "quantile": (
+        "daily",
+        f"{{from: daily, {TIME}, group: {{grid: daily}}, compute: {{x: 'quantile(daily.t, 0.9, \"linear\")'}}}}",
+        lambda data: data.t.chunk(time=-1, lat=32).quantile(0.9, "time"),
+    ),
     "bilinear": (
         "daily",
         f"{{from: daily, {TIME}, compute: {{x: 'mean(daily.t, weight)'}},"

@@ -199,7 +199,8 @@ class GridJoinsTest {
                 Map.of("d", draw.grid("d", Schema.Timing.INSTANTS), "q", draw.grid("q", Schema.Timing.TIMELESS));
         Store store = new Store(archives, new Tiling(3, Calendar.DAY_MILLIS), random);
         Job job = RandomJobs.bind(
-                SUMS.formatted("dataset: q, match: cell", "1", "degrees: 7", "x: sum(lat + p.a), y: 'at_max(lat, p.b)'"),
+                SUMS.formatted(
+                        "dataset: q, match: cell", "1", "degrees: 7", "x: sum(lat + p.a), y: 'at_max(lat, p.b)'"),
                 archives);
         Answer expected = ShuffledRun.run(job, store, random, ChunkScan::new);
         store.repeatPatchesOf("q");
