@@ -15,6 +15,7 @@ import org.trixel.compute.state.ValueState;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * The scan's side of one quantile in one pass: for each group, a {@link KeyHistogram} of the values that lie in the
@@ -29,6 +30,8 @@ import org.trixel.model.work.MemoryUse;
 public final class QuantileCandidates implements ValueState {
     /** For the lists of all a job's quantiles. */
     private static final long LIST_BYTES = 8 << 20;
+
+    private static final int KEYS_PER_PAUSE = 1 << 20;
 
     private static final long NO_KEY = Long.MIN_VALUE;
     private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
@@ -65,6 +68,7 @@ public final class QuantileCandidates implements ValueState {
     private long[] copy = {};
     private boolean[] answered = {};
     private boolean isListing;
+    private int keysSincePause;
 
     /** By group index, after the first pass. A group without one needs nothing more. */
     private final @Nullable KeyRange @Nullable [] keyRanges;
@@ -153,6 +157,11 @@ public final class QuantileCandidates implements ValueState {
 
     /** Among some keys, which it spoils, and the copies of the group's only other one. */
     private long select(int group, long[] listed, int length, LongUnaryOperator rank) {
+        keysSincePause += length;
+        if (keysSincePause >= KEYS_PER_PAUSE) {
+            keysSincePause = 0;
+            YieldPoint.offer();
+        }
         long copies = histograms.count(group);
         return selector.select(
                 listed, length, histograms.onlyKey(group), copies, rank.applyAsLong(length + copies) - 1);
