@@ -71,4 +71,4 @@ By our estimate a fifth of the groups cross a trixel's edge, and those need a se
 ## What is left
 
 Later passes read and decode all cells of the open groups again, though few values fall in a window. The least and greatest value of each frame
-would let most be skipped. Two quantiles of one expression keep two equal histograms in the first pass.
+would let most be skipped. The ranks of one expression now [share the first pass](slowest-shapes.md).
