@@ -17,7 +17,7 @@ import org.trixel.compute.wire.WireWriter;
  */
 public final class ExactSums {
     /** Above this, the rounding error of a product is itself a float64. */
-    private static final double MIN_SAFE_PRODUCT = 0x1p-900;
+    public static final double MIN_SAFE_PRODUCT = 0x1p-900;
 
     private static final int HAS_LOW = 1;
     private static final int HAS_WIDE = 2;
@@ -91,6 +91,13 @@ public final class ExactSums {
             if (indexes[i] >= 0) {
                 addShort(indexes[i], values[i]);
             }
+        }
+    }
+
+    /** Adds each value in a range, times 1 or -1, to the sum of its own index. */
+    public void addRange(int from, int to, double[] values, double sign) {
+        for (int index = from; index < to; index++) {
+            addShort(index, sign * values[index]);
         }
     }
 
@@ -251,6 +258,15 @@ public final class ExactSums {
             int index = indexes[from + i];
             double sum = hasWide ? round(index) : parts[2 * index] + parts[2 * index + 1];
             sums[i] = finiteOrNaN(sum);
+        }
+    }
+
+    /** Likewise, for a range of indexes, each to its own place. */
+    public void roundRange(int from, int to, double[] sums) {
+        double[] parts = this.parts;
+        boolean hasWide = wide.length > 0;
+        for (int index = from; index < to; index++) {
+            sums[index] = finiteOrNaN(hasWide ? round(index) : parts[2 * index] + parts[2 * index + 1]);
         }
     }
 
