@@ -17,7 +17,7 @@ from trixel import period_notes, saves
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import CoverageWarning, bad_argument
 from trixel.progress import ProgressBar
-from trixel.query import compiler
+from trixel.query import compiler, infinities
 from trixel.query.as_in_xarray import finish_of
 from trixel.query.model import Query
 from trixel.query.regions import Regions
@@ -267,3 +267,12 @@ class Submission:
     def _timed(self, millis: int) -> SubmitRequest:
         self._request.timeout_millis = millis
         return self._request
+
+
+def as_in_numpy(
+    catalog: Catalog, query: Query, max_bytes: int, *, finish: Finish | None = None, warns: bool = True
+) -> xr.Dataset:
+    """A query's result, or an `InfinityError` if numpy's would differ."""
+    if (marked := infinities.marked(query)) == query:
+        return Submission(catalog, query, finish=finish).compute(max_bytes, warns=warns)
+    return infinities.checked(Submission(catalog, marked, finish=finish).compute(max_bytes, warns=warns))

@@ -31,6 +31,7 @@ from trixel.labelled.in_xarray import loaded, mapped
 from trixel.labelled.spellings import Spelling
 from trixel.query import joining
 from trixel.query.frames import MAP, Cells, Space, Stored
+from trixel.query.infinities import InfinityError
 from trixel.query.model import Query
 
 _BINARY = "add sub mul truediv floordiv pow mod and or xor".split()
@@ -169,7 +170,7 @@ def _step(
 
 
 def _method(name: str) -> Callable[..., Any]:
-    def method(self: Any, *arguments: Any, **options: Any) -> Any:
+    def method(self: Any, /, *arguments: Any, **options: Any) -> Any:
         if name in ("where", "assign"):
             if name == "assign" and len(options) > 1 and any(map(callable, options.values())):
                 first, *others = options.items()
@@ -184,7 +185,7 @@ def _method(name: str) -> Callable[..., Any]:
         if name == "agg":
             options = {key: partial(_entry, each) if callable(each) else each for key, each in options.items()}
 
-        def selected(job: Any, indexers: Any = None, **labels: Any) -> Any:
+        def selected(job: Any, /, indexers: Any = None, **labels: Any) -> Any:
             return job.sel(spellings.for_rising_axes(self, {**(indexers or {}), **labels}))
 
         on_job = selected if name == "sel" and isinstance(self, _Shaped) else None
@@ -197,7 +198,7 @@ def _is_of_swath(x: Any) -> bool:
     return isinstance(x, Unshaped) and spellings.is_of_stored_cells(x._job) and x._job._query.shape.is_swath
 
 
-def _called(name: str, x: Any, *arguments: Any, **options: Any) -> Any:
+def _called(name: str, x: Any, /, *arguments: Any, **options: Any) -> Any:
     return getattr(x, name)(*arguments, **options)
 
 
@@ -277,9 +278,10 @@ class _Shaped(_Values):
     def compute(self, *, max_bytes: int = MAX_BYTES, **_: Any) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
         plain = _bare(self)
-        if (job := self._reduction()) is None or not (sources.nodes_in(plain) or spellings.reads_variables(job)):
-            return running.computed(plain, max_bytes)
-        return spellings.finished(job.compute(max_bytes=max_bytes), plain, self._spelling)
+        if (job := self._reduction()) is not None and (sources.nodes_in(plain) or spellings.reads_variables(job)):
+            with suppress(InfinityError):
+                return spellings.finished(job.compute(max_bytes=max_bytes), plain, self._spelling)
+        return running.computed(plain, max_bytes)
 
     def explain(self) -> dict[str, Any]:
         """Estimates the jobs' tiles, cells and bytes without running them, and says which part runs where."""
@@ -466,7 +468,7 @@ class GroupBy(_Operators):
             raise in_xarray.refusal_like(AttributeError)("BAD_JOB", message)
         return partial(_method(name), self) if callable(found := getattr(self._plain(), name)) else found
 
-    def _reduced(self, name: str, *arguments: Any, **options: Any) -> Any:
+    def _reduced(self, name: str, /, *arguments: Any, **options: Any) -> Any:
         if "weights" in options:
             return _method(name)(self, *arguments, **options)
         job = refusal = None

@@ -23,7 +23,7 @@ def node_of(x: xr.DataArray | xr.Variable) -> Node:
 def _each(method: Callable[..., Any]) -> Callable[..., Any]:
     """The method is given xarray's own lazy result and one variable, and gives that variable's values."""
 
-    def replaced(x: Any, *arguments: Any, **options: Any) -> Any:
+    def replaced(x: Any, /, *arguments: Any, **options: Any) -> Any:
         result = getattr(x, method.__name__.lstrip("_"))(*arguments, **options)
         return with_values(result, x, lambda own, old: method(own, old, *arguments, **options))
 
@@ -99,6 +99,7 @@ def as_numbers(labels: Any, origin: Any = None) -> Any:
 def _interp(
     result: xr.DataArray,
     x: xr.DataArray,
+    /,
     coords: Any = None,
     method: str = "linear",
     assume_sorted: bool = False,
@@ -252,5 +253,5 @@ BY_NAME: dict[str, Callable[..., Any]] = {
     "interpolate_na": _gaps_interpolated,
     "polyfit": _polyfit,
     "where": _where,
-    "chunk": lambda x, *_, **__: x.copy(deep=False),
+    "chunk": lambda x, /, *_, **__: x.copy(deep=False),
 }

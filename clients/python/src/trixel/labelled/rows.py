@@ -18,7 +18,7 @@ from trixel.cells import ROW
 from trixel.cells.axes import ATTRIBUTES, dates_of
 from trixel.cells.positions import degrees_east
 from trixel.errors import Refused
-from trixel.jobs import Submission
+from trixel.jobs import as_in_numpy
 from trixel.query import compiler, grouping, limits, logic
 from trixel.query.area import MICRO, TURN
 from trixel.query.expression import Expression, Level, Number, all_levels, walk
@@ -138,7 +138,7 @@ def _computed(job: Lazy[Any], query: Query, limit: int, only_where: Expression |
         reduction = grouping.as_table(replace(query, entries=own), only_where)
     else:
         reduction = grouping.in_own_dimensions(query)
-    result = Submission(job._catalog, reduction).compute(max(1, limit))
+    result = as_in_numpy(job._catalog, reduction, max(1, limit))
     if shape.is_swath:
         result = result.drop_vars("cell").rename_dims(cell=ROW)
         # A condition on levels gives them those too.

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from trixel.lazy.graph import Cellwise, cast
-from trixel.query import logic
+from trixel.query import infinities, logic
 from trixel.query.expression import Expression, Number, call
 
 _ZERO, _ONE, _TWO = Number(0), Number(1), Number(2)
@@ -69,7 +69,8 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     np.floor_divide: lambda x, y: call("floor", call("/", x, y)),
     np.fmin: partial(_either, "least"),
     np.fmax: partial(_either, "greatest"),
-    np.isfinite: lambda x: call("not", call("missing", x)),
+    np.isfinite: infinities.is_finite,
+    np.isinf: lambda x: call("and", call("not", call("missing", x)), call("not", infinities.is_finite(x))),
     np.logical_xor: lambda x, y: logic.applied("!=", logic.truth(x), logic.truth(y)),
 }
 _OF_BOOLEANS: dict[Any, Any] = {

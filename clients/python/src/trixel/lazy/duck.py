@@ -132,6 +132,12 @@ class _Lookup(Deferred, ExplicitlyIndexed):
     def vindex(self) -> IndexCallable:
         return IndexCallable(lambda key: self[key.tuple])
 
+    @property
+    def oindex(self) -> IndexCallable:
+        """Of labels, which have one axis."""
+        assert self.ndim == 1
+        return self.vindex
+
 
 def _replaced(value: Any, change: Callable[[Any], Any]) -> Any:
     if type(value) in (list, tuple):

@@ -12,7 +12,7 @@ import xarray as xr
 from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import Refused
-from trixel.jobs import MAX_BYTES, Submission
+from trixel.jobs import MAX_BYTES, as_in_numpy
 from trixel.lazy import graph, in_numpy
 from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.lazy.lowering import Lowering
@@ -83,9 +83,7 @@ def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Valu
 
 def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current: Run) -> dict[Node, Values]:
     # A shift has no partner at one end, say, and the user asked for no match.
-    result = Submission(catalog, query, finish=lambda result: result).compute(
-        max(current.max_bytes, MAX_BYTES), warns=False
-    )
+    result = as_in_numpy(catalog, query, max(current.max_bytes, MAX_BYTES), finish=lambda result: result, warns=False)
     current.attributes.append(result.attrs)
     return {node: at_places(result[f"value{n}"], node, placed) for n, (node, placed) in enumerate(nodes.items())}
 

@@ -33,7 +33,7 @@ def rolling_reduction(
     x, size, (first, *others) = astype(x, float), math.prod(each.width for each in spans), spans
     is_simple = not others and function not in ("var", "std")
     if is_simple and not first.after and first.width >= x.shape[first.axis]:
-        count = reductions.scan("cumsum", cellwise(np.isfinite, x), first.axis)
+        count = reductions.scan("cumsum", cellwise(np.logical_not, cellwise(np.isnan, x)), first.axis)
         name = "nancumsum" if function in ("sum", "mean") else f"cum{function}"
         found = count if function == "count" else reductions.scan(name, x, first.axis)
     elif (

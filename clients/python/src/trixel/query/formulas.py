@@ -58,7 +58,7 @@ def members(values: Sequence[float]) -> str | list[float]:
 
 def shared_masks(entries: Iterable[Expression]) -> list[Expression]:
     """The conditions without which every aggregate skips a cell. As the job's `where`, they change no value."""
-    masks = [_masks(node) for node in walk(*entries) if isinstance(node, Aggregate)]
+    masks = [masks_of(node) for node in walk(*entries) if isinstance(node, Aggregate)]
     shared: list[Expression] = []
     for mask in dict.fromkeys(chain(*masks)):
         if all(mask in others for others in masks):
@@ -66,13 +66,13 @@ def shared_masks(entries: Iterable[Expression]) -> list[Expression]:
     return shared
 
 
-def _masks(node: Expression) -> list[Expression]:
+def masks_of(node: Expression) -> list[Expression]:
     if isinstance(node, Call) and node.function == "if":
         condition, value, other = node.arguments
-        return [*_masks(value), condition] if other == NULL else []
+        return [*masks_of(value), condition] if other == NULL else []
     if isinstance(node, Running) or (isinstance(node, Call) and node.function in ("and", "or", "missing", HOLDS)):
         return []
-    return [mask for child in node.children for mask in _masks(child)]
+    return [mask for child in node.children for mask in masks_of(child)]
 
 
 def unmasked(entry: Expression, masks: Container[Expression]) -> Expression:

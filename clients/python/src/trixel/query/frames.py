@@ -266,6 +266,12 @@ class Reduction:
         return keeps_space and all(classes.name in CYCLES for classes in self.classes)
 
     @property
+    def is_xarrays(self) -> bool:
+        """Whether xarray has these groups, and those of every stage that drives them."""
+        stage = source.reduction if isinstance(source := self.cells.source, Stage) else None
+        return self.is_by_time_alone and (stage is None or (isinstance(stage, Reduction) and stage.is_xarrays))
+
+    @property
     def has_cycles(self) -> bool:
         return self.time in CYCLES or any(classes.name in CYCLES for classes in self.classes)
 
