@@ -12,16 +12,18 @@ import numpy as np
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, drivers, graph, groupings, rewrites, tables
+from trixel.lazy import arithmetic, drivers, fusion, graph, groupings, rewrites, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
 from trixel.lazy.places import Placed, Source, covering, used, wrapped
 from trixel.lazy.tables import Dates, Field
-from trixel.query import aggregates, grouping
+from trixel.query import aggregates, grouping, logic
 from trixel.query.area import Area
 from trixel.query.expression import (
     EARLIER,
+    HOLDS,
     NULL,
     SO_FAR,
+    Call,
     Expression,
     Level,
     Number,
@@ -66,6 +68,7 @@ class Lowering:
     def __init__(self, coverage: PinnedCoverage, *, is_last_resort: bool = False) -> None:
         self.coverage, self._is_last_resort = coverage, is_last_resort
         self._known: dict[Node, Placed | LackingError] = {}
+        self._fused: dict[Node, Placed | None] = {}
 
     def placed(self, node: Node) -> Placed:
         if node not in self._known:
@@ -94,11 +97,21 @@ class Lowering:
             case Windowed():
                 return self._windowed(node)
             case Cellwise() | Scanned():
-                return self.placed(graph.each_alone(node))
+                return self.fused(node) or self.placed(graph.each_alone(node))
         raise LackingError(node)
+
+    def fused(self, node: Node) -> Placed | None:
+        """A formula of several reductions that share one scan, as one entry of their job."""
+        if node not in self._fused:
+            try:
+                self._fused[node] = fusion.fused(node, self.placed)
+            except (LackingError, Refused):
+                self._fused[node] = None
+        return self._fused[node]
 
     def _reduced(self, node: Reduced) -> Placed:
         staged: dict[Node, Node] = {}
+        node = rewrites.with_levels_unrolled(node)
         while True:
             try:
                 return _Job(self, node, staged).placed()
@@ -118,7 +131,7 @@ class Lowering:
                 )
                 if parts is None:
                     raise
-                node = rewrites.substituted(node, error.table, parts)
+                node = rewrites.substituted(node, {error.table: parts})
                 staged = {}
 
     def _windowed(self, node: Windowed) -> Placed:
@@ -160,9 +173,13 @@ class _Job:
         self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
         staged = rewrites.too_large(node.inputs) | staged
-        steps = list(
-            graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned) and each not in staged)
-        )
+
+        def is_written_out(step: Node) -> bool:
+            if step not in staged and lowering.fused(step):
+                staged[step] = step
+            return isinstance(step, Cellwise | Scanned) and step not in staged
+
+        steps = list(graph.walk(*node.inputs, into=is_written_out))
         if lacking := next((each for each in steps if not isinstance(each, Cellwise | Scanned | View | Local)), None):
             raise LackingError(lacking)
         views = {x: lowering.placed(staged.get(x, x)) for x in steps if isinstance(x, View) or x in staged}
@@ -263,6 +280,7 @@ class _Job:
                 case Local() if node.dtype.kind in "biuf":
                     try:
                         found = self._table(node.values)
+                        found = call(HOLDS, found) if node.dtype == bool and node.values.size > 1 else found
                     except tables.TooLargeError:
                         raise _LargeTableError(node, self._node, self._driver) from None
                 case _ if node in self._read_whole:
@@ -376,9 +394,8 @@ class _Job:
         }
         # Each place along a pooled axis counts, even if the values are the same at all.
         masks += [call("==", loop, loop) for loop in looped.values() if loop.dimension not in all_levels(x)]
-        x = reduce(lambda value, mask: call("if", mask, value, NULL), masks, x)
         pooled = frozenset(loop.dimension for axis, loop in looped.items() if axis in node.axes)
-        query = grouping.reduced(Pooling(frame, pooled), {"value": self._aggregate(x)})
+        query = grouping.reduced(Pooling(frame, pooled), {"value": self._aggregate(x, masks)})
         for axis, loop in self._loops.items():
             if loop in query.kept():
                 labels[loop.dimension] = along(np.array(loop.values, float), node.kept.index(axis), ndim)
@@ -410,8 +427,17 @@ class _Job:
                 found[names[0]] = (choices[0][0], *even)
         return found if len(found) == 2 and any(own >= len(node.kept) for own, _, _ in found.values()) else {}
 
-    def _aggregate(self, x: Expression) -> Expression:
+    def _aggregate(self, x: Expression, masks: list[Expression]) -> Expression:
+        def masked(x: Expression) -> Expression:
+            return reduce(lambda value, mask: call("if", mask, value, NULL), masks, x)
+
         function, options = self._node.function, self._node.options
+        match function, x:
+            case "max", Call(arguments=[Call(function=">" | ">=" | "<" | "<=" as sign, arguments=[value, Number() as limit])]) if x.function == HOLDS:
+                # Some value passes if the extreme does, which the nodes find without a formula.
+                extreme = aggregates.aggregate("max" if ">" in sign else "min")(masked(value))
+                return call(HOLDS, call(sign, extreme, limit))
+        x = masked(logic.unless_missing(x) if function == "sum" else x)
         match function:
             case "sum":
                 total = aggregates.aggregate("sum")(x)

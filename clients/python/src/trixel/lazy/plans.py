@@ -10,14 +10,16 @@ import numpy as np
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import bad_job
 from trixel.lazy import graph
+from trixel.lazy.fusion import scan_of
 from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, View, Windowed
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import Placed, Source
-from trixel.query.expression import Running, all_levels, walk
 from trixel.query.model import Query
 
 # Reduced values up to this many are finished here, which is quicker than a stage.
 _FEW = 2**20
+# Above this many, a formula of reductions is worked out before they are sent.
+_FEW_TO_SEND = 2**16
 
 
 def sources_of(*roots: Node) -> list[Source]:
@@ -88,7 +90,7 @@ class Plan:
             self.views[node] = self.views.get(node) or lacking
             return
         is_job = isinstance(node, Reduced) or (isinstance(node, Cellwise | Scanned | Windowed) and not lacking)
-        if is_job and _is_worth_a_job(node):
+        if is_job and (_is_worth_a_job(node) or (node.size > _FEW_TO_SEND and self._lowering.fused(node))):
             try:
                 self.jobs[node] = self._placed(node)
                 return
@@ -102,7 +104,7 @@ class Plan:
     def _placed(self, node: Node) -> Placed:
         if node in self._refused:
             raise LackingError(node)
-        return self._lowering.placed(node if isinstance(node, Reduced) else graph.each_alone(node))
+        return self._lowering.placed(graph.each_alone(node) if isinstance(node, Windowed) else node)
 
     def fetches(self) -> list[Fetch]:
         """Views that overlap share a block. Points are fetched alone."""
@@ -146,10 +148,7 @@ class Plan:
         """Reductions of the same cells, groups and loops share one scan."""
         shared: dict[Any, list[Node]] = {}
         for node, placed in self.jobs.items():
-            entries = placed.query.entries.values()
-            running = frozenset(each for each in walk(*entries) if isinstance(each, Running))
-            loops = frozenset(all_levels(*entries).values())
-            shared.setdefault((placed.query.frame, placed.query.kept(), loops, running), []).append(node)
+            shared.setdefault(scan_of(placed.query), []).append(node)
         return [
             (
                 Query(key[0], {f"value{n}": self.jobs[each].query.entries["value"] for n, each in enumerate(nodes)}),

@@ -64,9 +64,12 @@ def _unrolled(function: str, x: Node, axes: tuple[int, ...], dtype: Any, ddof: f
     is_sliding = axes and all(any(axis in each and each - {*axes} for each in spans) for axis in axes)
     if not is_sliding or np.prod(lengths) > MAX_TERMS or function not in OF_TERMS:
         return None
-    picks = (dict(zip(axes, each, strict=True)) for each in np.ndindex(*lengths))
-    terms = [indexed(x, tuple(pick.get(axis, slice(None)) for axis in range(len(x.shape)))) for pick in picks]
-    return astype(of_terms(function, terms, ddof), dtype)
+    return astype(of_terms(function, terms_along(x, axes), ddof), dtype)
+
+
+def terms_along(x: Node, axes: Sequence[int]) -> list[Node]:
+    picks = (dict(zip(axes, each, strict=True)) for each in np.ndindex(*(x.shape[axis] for axis in axes)))
+    return [indexed(x, tuple(pick.get(axis, slice(None)) for axis in range(len(x.shape)))) for pick in picks]
 
 
 def of_terms(function: str, terms: Sequence[Node], ddof: float = 0, *, skips: bool = True) -> Node:

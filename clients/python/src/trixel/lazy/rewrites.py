@@ -1,18 +1,23 @@
 """Other graphs with the same values, for what one job cannot do as it stands."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
 import numpy as np
 
-from trixel.lazy import drivers, graph
+from trixel.lazy import drivers, graph, reductions
 from trixel.lazy.cellwise import astype, cellwise, is_ever_nan, where
-from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, along, varying
+from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, View, along, varying
 from trixel.lazy.moves import moved
-from trixel.lazy.places import Source, used
+from trixel.lazy.places import Placed, Source, used
 
 # A formula is written out as a tree. A part of over so many steps becomes a stage.
 _MAX_TREE = 1200
+# Each layer that a formula reads is a join, of which a job has 64. A stage's value costs as much as 64 reads.
+_MAX_LAYERS, _MAX_READS_A_VALUE = 24, 64
+# A stage of fewer values costs nothing to speak of.
+_FEW_VALUES = 2**16
 _ENTRIES_A_STAGE, _MAX_ENTRIES = 600, 5400
 
 
@@ -84,8 +89,51 @@ def in_stages(table: Local, driver: drivers.Driver, origin: Source) -> Node | No
     return result
 
 
-def substituted(node: Reduced, old: Node, new: Node) -> Reduced:
-    done = {old: new}
+def with_levels_unrolled(node: Reduced) -> Reduced:
+    """Any reduction of a few levels that it reads is written out, where a stage would hold a value for every cell."""
+    found: dict[Node, Node] = {}
+    unrolled: dict[Node, Node] = {}
+    read: set[tuple[Node, bytes]] = set()
+    for view in graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned)):
+        if not (isinstance(view, View) and isinstance(inner := view.source, Reduced) and _pools_few_levels(inner)):
+            continue
+        (x,), lengths = inner.arguments, [inner.arguments[0].shape[axis] for axis in inner.axes]
+        if math.prod(lengths) * view.size > _MAX_READS_A_VALUE * inner.size or inner.size < _FEW_VALUES:
+            continue
+        if inner not in unrolled:
+            terms = reductions.terms_along(x, inner.axes)
+            read |= {each for term in terms for each in _layers_read(term)}
+            if len(read) > _MAX_LAYERS:
+                return node
+            unrolled[inner] = astype(reductions.of_terms(inner.function, terms, **inner.options), inner.dtype)
+        found[view] = graph.take(unrolled[inner], view.index, view.shape)
+    return substituted(node, found) if found else node
+
+
+def _pools_few_levels(node: Reduced) -> bool:
+    if node.keys or len(node.arguments) > 1 or node.function not in reductions.OF_TERMS or node.options.keys() - {"ddof"}:
+        return False
+    for each in graph.walk(node.arguments[0], into=lambda each: isinstance(each, Cellwise)):
+        match each:
+            case View(source=Source(placed=Placed() as placed)):
+                labels = placed.seen_by(each).labels
+                if any(axis in node.axes for name in placed.domain for axis in varying(labels[name])):
+                    return False
+            case Cellwise() | Local():
+                pass
+            case _:
+                return False
+    return 1 < math.prod(node.arguments[0].shape[axis] for axis in node.axes) <= _MAX_LAYERS
+
+
+def _layers_read(term: Node) -> Iterator[tuple[Node, bytes]]:
+    for each in graph.walk(term, into=lambda each: isinstance(each, Cellwise)):
+        if isinstance(each, View):
+            yield each.source, b"".join(own.tobytes() for own in each.index)
+
+
+def substituted(node: Reduced, changes: dict[Node, Node]) -> Reduced:
+    done = dict(changes)
 
     def changed(each: Node) -> Node:
         if each not in done and isinstance(each, Cellwise | Scanned):

@@ -19,6 +19,8 @@ UFUNCS = {
     **{"bitwise_and": "&", "bitwise_or": "|", "invert": "~"},
     **{"logical_and": "and", "logical_or": "or", "logical_not": "not"},
 }
+# Of coordinates and time fields, these are never missing.
+_TOTAL_FUNCTIONS = ("if", "floor", "radians", "sin", "cos", "abs", *COMPARISONS)
 _ZERO = Number(0)
 
 
@@ -86,6 +88,8 @@ def spelled_out(node: Call) -> Expression:
 
 
 def _is_always_there(node: Expression) -> bool:
+    if isinstance(node, Call):
+        return node.function in _TOTAL_FUNCTIONS and all(map(_is_always_there, node.arguments))
     return isinstance(node, Number) or (isinstance(node, Text) and node != NULL and not node.text.startswith("("))
 
 
