@@ -19,7 +19,7 @@ from trixel.lazy import evaluation, graph, plans, tables
 from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, View
 from trixel.lazy.lowering import LackingError, Lowering
-from trixel.lazy.places import GRID, Placed, used, wrapped
+from trixel.lazy.places import CURVED, GRID, Placed, used, wrapped
 from trixel.query.area import MICRO
 from trixel.query.compiler import named_entries
 from trixel.query.expression import NULL, Expression, Level, Number, Text, call, rewrite
@@ -133,6 +133,8 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
             years = [times.date_of(int(each), frame.shape.calendar).year for each in used(labels)]
             frame, classes[dim] = replace(frame, time=None), Classes(dim, Text("year"), "values", tuple(years))
             is_same = np.array_equal(array[dim].values, years)
+        elif name in CURVED and placed.is_curved:
+            is_same = dim == CURVED[name] and np.array_equal(labels.ravel(), placed.domain[name])
         elif name in placed.domain:
             own = array[dim].values
             is_same = dim == name and labels.size == len(placed.domain[name])

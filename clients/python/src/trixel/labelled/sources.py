@@ -2,7 +2,7 @@
 
 from collections.abc import Hashable
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -13,10 +13,11 @@ from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import Catalog, Description, PinnedCoverage
 from trixel.errors import bad_job
+from trixel.labelled import spellings
 from trixel.lazy import graph, plans
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Index, Node, Values
-from trixel.lazy.places import Placed, Source, eastward, wrapped
+from trixel.lazy.places import CURVED, Placed, Source, eastward, wrapped
 from trixel.query import logic
 from trixel.query.area import MICRO
 from trixel.query.expression import open_levels
@@ -30,22 +31,30 @@ def nodes_in(value: Any) -> list[Node]:
 
 
 def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset]:
-    """It has no xarray form unless it is a rectilinear grid with cells."""
+    """It has no xarray form unless it is a grid with cells, all of which have a position."""
     pinned, description = catalog.pinned_at(name)
     job = QueryDataset(catalog, saves.labelled(catalog, name, description.query()))
-    if not description.shape.axes or not description.message.cells:
+    if not (description.shape.axes or description.shape.is_curvilinear) or not description.message.cells:
         return None, job
     plain = cells.lazy(pinned, name, description)
+    if description.shape.is_curvilinear:
+        if description.message.cells != plain.sizes.get("time", 1) * plain.lat.size:
+            return None, job
+        positions = plain.coords.to_dataset()[[*MAP]].variables
+        curves = cache(lambda: np.array([(positions[each].values * MICRO).round() for each in MAP]))
+    else:
+        curves = None
     plain = plain.rename(
         {each: public_name(each) for each in CYCLES if each in plain.dims and public_name(each) not in plain}
     )
-    if {*plain.data_vars} != {*job} or {*plain.dims} != {*job.dims}:
+    if {*plain.data_vars} != {*job} or {*plain.dims} != spellings.dimensions_of(job):
         return None, job
     opened = _Opened(pinned, description, plain)
     variables = {}
     for key in job:
         own = plain[key].variable
         placed = _placed(job[key]._query, plain[key], bool(description.message.coverage.moved_steps))
+        placed = placed._replace(curves=curves)
         source = Source(
             own.shape,
             own.dtype,
@@ -92,6 +101,10 @@ def _placed(query: Query, like: xr.DataArray, may_move: bool) -> Placed:
     levels = {public_name(name): level for name, level in open_levels(*query.entries.values()).items()}
     labels, domain = {}, {}
     for name in (*["time"] * query.shape.has_time, *query.shape.space):
+        if name in CURVED and query.shape.is_curvilinear:
+            domain[name] = np.arange(like.sizes[CURVED[name]], dtype=float)
+            labels[name] = graph.along(domain[name], like.dims.index(CURVED[name]), like.ndim)
+            continue
         own = like[name].values
         own = (times.millis_of(own) if name == "time" else (own * MICRO).round()).astype(float)
         own = wrapped(own) if name == "lon" else own
@@ -106,7 +119,7 @@ def on_cells_of(job: Lazy[Any], like: xr.DataArray | xr.Dataset) -> xr.DataArray
     """Values that only a job can give, such as a match, under the labels of others on the same stored cells."""
     query, sources = job._query, plans.sources_of(*nodes_in(like))
     grid = {*["time"] * query.shape.has_time, *query.shape.space}
-    if not (sources and grid <= {*like.coords} and all(like[name].size for name in grid)):
+    if query.shape.is_curvilinear or not (sources and grid <= {*like.coords} and all(like[name].size for name in grid)):
         return None
     pinned = job._catalog if job._catalog.snapshot else replace(job._catalog, snapshot=_newest(job._catalog, query))
     levels = views.level_coordinates(job._catalog, query)

@@ -8,6 +8,7 @@ import xarray as xr
 
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.lazy.duck import Deferred
+from trixel.lazy.places import CURVED
 from trixel.query.expression import walk
 from trixel.query.frames import CYCLES, MAP, Cells, Stored, Variable
 
@@ -38,6 +39,11 @@ def _values(x: Any) -> list[Any]:
     ]
 
 
+def dimensions_of(job: Lazy[Any]) -> set[str]:
+    """By xarray's names."""
+    return {CURVED.get(name, name) if job._query.shape.is_curvilinear else name for name in job.dims}
+
+
 def fits(job: Any, plain: xr.DataArray | xr.Dataset) -> bool:
     """Whether a job's values are of the same kind. Its times are numbers, for one."""
     if not isinstance(job, QueryDataset if isinstance(plain, xr.Dataset) else QueryArray):
@@ -45,7 +51,7 @@ def fits(job: Any, plain: xr.DataArray | xr.Dataset) -> bool:
     if not all(isinstance(name, str) for name in job._query.entries):
         return False
     kinds = {each.dtype.kind for each in (plain.data_vars.values() if isinstance(plain, xr.Dataset) else [plain])}
-    return {*job.dims} == {*plain.dims} and (kinds <= {*"biuf"} or job._is_time())
+    return dimensions_of(job) == {*plain.dims} and (kinds <= {*"biuf"} or job._is_time())
 
 
 def pairs_levels_otherwise(job: Any, plain: Any) -> bool:

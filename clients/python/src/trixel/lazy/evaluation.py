@@ -16,7 +16,7 @@ from trixel.jobs import MAX_BYTES, as_in_numpy
 from trixel.lazy import graph, in_numpy
 from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.lazy.lowering import Lowering
-from trixel.lazy.places import Placed, Source, positions_in, wrapped
+from trixel.lazy.places import CURVED, Placed, Source, positions_in, wrapped
 from trixel.lazy.plans import Plan, reads_cells
 from trixel.query.area import MICRO
 from trixel.query.frames import public_name
@@ -91,6 +91,9 @@ def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current:
 def at_places(result: xr.DataArray, node: Node, placed: Placed) -> Values:
     """A job's values, as the node's. It fails if one is absent, so that the two cannot differ on labels in silence."""
     index, labels = [], {public_name(name): each for name, each in placed.labels.items()}
+    if placed.is_curved:
+        numbers = {name: (each, np.arange(result.sizes[each]) / MICRO) for name, each in CURVED.items()}
+        result = result.reset_coords(drop=True).assign_coords(numbers).swap_dims({each: name for name, each in CURVED.items()})
     for name in result.dims:
         own = result[name].values
         own = times.millis_of(own) if name == "time" else (own * MICRO).round() if name in ("lat", "lon") else own

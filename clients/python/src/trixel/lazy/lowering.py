@@ -255,9 +255,13 @@ class _Job:
         shape = self._cells.source.shape
         if name == "time":
             return list(Dates(labels, shape.calendar, is_noleap=shape.is_noleap).fields())
+        if shape.is_curvilinear:
+            raise LackingError(self._node)
         return tables.place_fields(name, labels)
 
     def _table(self, values: Values, known: Values | None = None) -> Expression:
+        if self._driver.placed.is_curved and any({*self._dimensions.get(axis, ())} & {*MAP} for axis in varying(values)):
+            return self._table_on_curves(values, known)
         for axis in {*varying(values)} - self._fields.keys():
             labels = self._driver.labels
             self._fields[axis] = (
@@ -266,6 +270,19 @@ class _Job:
                 else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
             )
         return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+
+    def _table_on_curves(self, values: Values, known: Values | None) -> Expression:
+        """It must depend on the latitude alone, or on the longitude."""
+        placed, (rows, columns) = self._driver.placed, (self._driver.labels[name] for name in MAP)
+        shape = np.broadcast_shapes(rows.shape, columns.shape)
+        if not placed.curves or known is not None or np.broadcast_shapes(shape, values.shape) != shape or np.isnan(rows + columns).any():
+            raise LackingError(self._node)
+        north, east = placed.curves()[:, rows.astype(int), columns.astype(int)].reshape(2, -1).astype(float)
+        fields = tables.place_fields("lat", north) + tables.place_fields("lon", wrapped(east))
+        try:
+            return tables.table(np.broadcast_to(values, shape).ravel(), [fields])
+        except tables.TooLargeError:
+            raise LackingError(self._node) from None
 
     def _is_selected(self, name: str) -> Expression | None:
         """A test of the job's cells along one dimension, unless all of them are wanted."""
@@ -343,6 +360,8 @@ class _Job:
         node, driver, source = self._node, self._driver, self._cells.source
         kept = [name for axis in node.kept for name in self._dimensions.get(axis, [])]
         space = [name for name in MAP if name in kept]
+        if len(space) == 1 and source.shape.is_curvilinear:
+            raise LackingError(node)
         keep = space[0] if len(space) == 1 and source.shape.space == MAP else None
         frame = Reduction(self._cells, "step" if "time" in kept else None, Grid(source) if space else None, keep)
         ndim = len(node.shape)
@@ -409,7 +428,7 @@ class _Job:
     def _on_new_grid(self) -> dict[str, tuple[int, range, Values]]:
         """If keys make even blocks of the map: for `lat` and `lon`, the result's axis, the centres and each group's."""
         node, found = self._node, {}
-        if not node.keys or node.options == drivers.AS_LEVELS or self._driver.placed.query.on_cells()[0].area != Area():
+        if self._driver.placed.is_curved or not node.keys or node.options == drivers.AS_LEVELS or self._driver.placed.query.on_cells()[0].area != Area():
             return {}
         for axis, names in self._dimensions.items():
             if names not in (["lat"], ["lon"]):

@@ -15,12 +15,15 @@ from trixel.query.frames import MAP, Cells
 from trixel.query.model import Query
 
 GRID = ("time", *MAP)
+# xarray's names for the axes of a curvilinear grid. A job calls them `lat` and `lon` too, but cannot select along them.
+CURVED = {"lat": "y", "lon": "x"}
 
 
 class Placed(NamedTuple):
     """A query of one variable, with its label along each of its dimensions, as a compact array over the node's axes.
 
     Labels are a job's: milliseconds, wrapped microdegrees, or the numbers of levels. NaN stands for no cell.
+    On a curvilinear grid, those of `lat` and `lon` number its rows and columns, and `curves` gives its microdegrees.
     `domain` has all the query's own of time, `lat` and `lon`, in ascending or eastward order. If its steps are
     periods, the last of them ends at `end`. If it `may_move`, a job may take its steps as before their stamps.
     """
@@ -33,6 +36,11 @@ class Placed(NamedTuple):
     # Where the node has `fill`, whatever the labels say.
     gaps: Values | None = None
     fill: float = np.nan
+    curves: Callable[[], Values] | None = None
+
+    @property
+    def is_curved(self) -> bool:
+        return self.query.shape.is_curvilinear
 
     def seen_by(self, view: View) -> "Placed":
         ndim = len(view.shape)
@@ -91,6 +99,9 @@ def covering(placed: Placed, labels: dict[str, Values], lead_in: int = 0) -> tup
     """The fewest cells that a job can visit to take in these labels and some earlier steps, and their own labels."""
     cells, domain = placed.query.on_cells()[0], {}
     for name, own in placed.domain.items():
+        if name in MAP and placed.is_curved:
+            domain[name] = own
+            continue
         positions = used(placed.positions(name, labels[name])).astype(int)
         first, last = max(0, positions[0] - lead_in * (name == "time")), positions[-1]
         domain[name] = own[first : last + 1]
