@@ -120,9 +120,15 @@ def test_an_analysis_agrees_with_xarray(store, data, name):
     xr.testing.assert_allclose(result.reset_coords(drop=True), expected.reset_coords(drop=True), rtol=1e-12, atol=1e-12)
     opened = lazy.open()
     xr.testing.assert_equal(opened[result.name] if isinstance(lazy, tx.Array) else opened, result)
-    assert {*lazy.dims} == {*next(iter(opened.values())).dims}
-    assert all(np.array_equal(np.unique(values), np.unique(result[name])) for name, values in lazy.coords.items())
-    assert dataset in lazy._repr_html_() or "stage" in lazy._repr_html_()
+    if isinstance(lazy, tx.Array):
+        assert lazy.dims == result.dims
+    else:
+        assert {name: each.dims for name, each in lazy.data_vars.items()} == {
+            name: result[name].dims for name in result
+        }
+    for name, values in lazy.coords.items():
+        np.testing.assert_array_equal(np.sort(values) if name == "lat" else values, result[name])
+    assert f"lazy values of {dataset}" in lazy._repr_html_() or "<table>" in lazy._repr_html_()
 
 
 def test_a_swath_is_grouped_by_the_cells_of_a_grid(store, data):

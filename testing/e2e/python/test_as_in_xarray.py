@@ -206,6 +206,43 @@ def test_what_would_differ_is_refused(store, formula, message):
         value_of(formula, store["europe"].pr, store["globe"].pr).compute()
 
 
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "x.where(x.lon > 190).count()",
+        "x.where(x.lon.isin([350, 300, -10])).count()",
+        "x.groupby('time.month').mean().sel(month=slice(12, 2)).count('month')",
+        "d.v.sel(lev=slice(500, 850)).count('lev')",
+        "x.sel(time=slice('2020', '2000')).count('time')",
+        "x.isel(time=slice(5)) - x.isel(time=slice(3, 9))",
+        "x.isel(time=slice(5)).mean() - x.mean()",
+        "(x.groupby('time.month') - x.isel(lon=[0, 1]).groupby('time.month').mean()).max('time')",
+    ],
+)
+@pytest.mark.parametrize("name", ["globe", "europe"])
+def test_what_a_job_cannot_spell_is_as_in_xarray(store, data, name, formula):
+    found, wanted = (value_of(formula, each.pr, each) for each in (store[name], data[name]))
+    assert_same(found.compute(), wanted)
+
+
+def test_weeks_are_as_in_xarray(store, data):
+    assert_same(store["globe"].pr.resample(time="W").mean().compute(), data["globe"].pr.resample(time="W").mean())
+    for each in store, data:
+        with pytest.raises(ValueError, match="Invalid frequency"):
+            each["europe"].pr.resample(time="W")
+
+
+def test_groups_less_the_means_of_another_grid_are_refused(store):
+    with pytest.raises(tx.Refused, match="differ along 'l(at|on)'"):
+        (store["america"].pr.groupby("time.month") - store["globe"].pr.groupby("time.month").mean()).count().compute()
+
+
+def test_groups_that_pool_time_unasked_say_so(store, data):
+    with pytest.warns(UserWarning, match=r"Write mean\(dim=\['time', 'lon'\]\)"):
+        found = store["globe"].pr.groupby("time.month").mean("lon")
+    assert_same(found.compute(), data["globe"].pr.groupby("time.month").mean(["time", "lon"]))
+
+
 def test_a_sum_keeps_its_units(store):
     x = store["globe"].pr
     assert [each.sum().compute().units for each in (x, x.resample(time="MS"))] == ["mm", "mm"]

@@ -81,9 +81,11 @@ def test_only_the_rows_that_pass_leave_the_nodes(strict):
 
 def test_what_the_nodes_lack_is_bounded(store, strict, data):
     xr.testing.assert_equal((store["track"].wind * 2).cumsum("obs").compute(), (data["track"].wind * 2).cumsum("obs"))
-    for values in strict["track"].wind, strict["track"].wind * 2, strict["curved"].heat:
+    for values in strict["track"].wind, strict["track"].wind * 2:
         with pytest.raises(tx.Refused, match="cannot compute cumsum.*max_cell_bytes"):
             values.cumsum()
+    with pytest.raises(tx.Refused, match="cannot compute cumsum.*max_cell_bytes"):
+        strict["curved"].heat.cumsum().compute()
     with pytest.raises(tx.Refused, match="max_bytes"):
         (store["track"].wind * 2).compute(max_bytes=1000)
 

@@ -74,10 +74,11 @@ def test_random_chains_agree_with_xarray(store, data, random, job_count, name):
             x = eval(chain[-1], IN_XARRAY | {"x": x})
         print(chain)
         if not all(x.sizes.values()):
-            assert not all(run(store[name], chain).sizes.values())
+            assert dict(run(store[name], chain).sizes) == dict(x.sizes)
             continue
         found, wanted = run(store[name], chain).reset_coords(drop=True), x
         wanted = wanted.assign_coords({each: x[each].astype(str).astype(float) for each in {"lat", "lon"} & {*x.dims}})
         if "lat" in wanted.dims:
-            found, wanted = found.sortby("lat"), wanted.sortby("lat")
+            # A job's own spellings give rising latitudes. Any other order must be xarray's.
+            wanted = wanted.sortby("lat") if found.indexes["lat"].is_monotonic_increasing else wanted
         xr.testing.assert_allclose(found, wanted, rtol=1e-9, atol=1e-9, check_dim_order=False)

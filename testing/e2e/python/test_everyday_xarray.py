@@ -7,7 +7,7 @@ import xarray as xr
 
 import trixel as tx
 from harness.notebook_data import grid
-from trixel.lazy import evaluation, lowering, plans
+from trixel.lazy import evaluation, lowering, plans, rewrites
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore::RuntimeWarning", "ignore::FutureWarning", "ignore::trixel.CoverageWarning"
@@ -166,6 +166,7 @@ def test_random_chains_give_xarrays_answer(store, on_nodes, data, random, job_co
 
     # Stages do what would otherwise be finished in numpy.
     monkeypatch.setattr(plans, "_is_worth_a_job", lambda node: True)
+    monkeypatch.setattr(rewrites, "_FEW_VALUES", 0)
     random, failures, refusals = random.spawn(len(GRIDS))[list(GRIDS).index(name)], [], []
     for _ in range(job_count // 2):
         chain, wanted = draw_chain(data, name, random)
@@ -196,6 +197,13 @@ ON_NODES = [
     "d.pr.polyfit('time', 1).polyfit_coefficients.sel(degree=1) * 1e14",
     "(d.pr > 4).resample(time='10D').map(lambda x: x.cumsum('time').where(~x).ffill('time').mean('time'))",
     "xr.where(d.pr > 4, 1, 0).groupby('time.month').mean()",
+    "xr.where(d.pr > 4, d.pr, 0).rolling(time=3, center=True).mean().max('time')",
+    "xr.where(d.pr > 4, d.pr, np.nan).ffill('time').mean('time')",
+    "d.pr.mean('time').idxmax('lat')",
+    "d.pr.where(d.pr > 15).polyfit('time', 1).polyfit_coefficients.sel(degree=0)",
+    "d[['pr']].resample(time='MS').sum().compute().to_dataarray()",
+    "xr.where(d.pr > 0, d.v / d.pr, 0).mean('time')",
+    "np.log(d.pr).where(lambda x: np.isfinite(x)).mean('time')",
     "(d.v * local(d.v, 'time', 'lev', 'lat', 'lon') / 7).mean('time')",
 ]
 
@@ -205,6 +213,59 @@ def test_the_nodes_do_the_work(on_nodes, data, formula):
     names = {"np": np, "xr": xr, "local": local, "points": lambda *each: xr.DataArray(list(each), dims="point")}
     found, wanted = (eval(formula, names | {"d": each["noleap"]}) for each in (on_nodes, data))
     assert_same(found.compute(), wanted)
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "np.log(d.pr).mean('time')",
+        "(1 / d.pr > 1).sum('time')",
+        "np.isnan(d.v / d.pr).sum(['time', 'lev'])",
+        "np.exp(d.pr * 50).max('time')",
+        "(d.pr**-1.0).cumsum('time').max('time')",
+        "(d.v * (1 / d.pr).max('time')).mean('time')",
+        "d.pr.groupby_bins(1 / d.pr, [0, 1, np.inf]).count()",
+        "1 / d.pr.isel(time=slice(20))",
+    ],
+)
+def test_an_infinity_is_numpys_or_is_refused(store, on_nodes, data, formula):
+    found, refused, wanted = (eval(formula, {"np": np, "d": each["noleap"]}) for each in (store, on_nodes, data))
+    assert_same(found.compute(), wanted)
+    with pytest.raises(tx.Refused, match=r"no infinities.*where\(y != 0\)"):
+        refused.compute()
+
+
+def test_a_ratio_of_reductions_may_be_infinite(on_nodes, data):
+    found, wanted = (1 / each["noleap"].pr.min("time") for each in (on_nodes, data))
+    assert np.isinf(wanted).any()
+    assert_same(found.compute(), wanted)
+
+
+def test_levels_and_formulas_of_reductions_need_no_stage(on_nodes, data, monkeypatch):
+    monkeypatch.setattr(rewrites, "_FEW_VALUES", 0)
+    monkeypatch.setattr(plans, "_FEW_TO_SEND", 0)
+    for formula in "d.v.fillna(1).integrate('lev').mean('time')", "d.pr.resample(time='7D').mean(skipna=False)":
+        found, wanted = (eval(formula, {"d": each["noleap"]}) for each in (on_nodes, data))
+        (job,) = found.explain()["on_nodes"]
+        assert "with" not in job and len(job["compute"]) == 1
+        assert_same(found.compute(), wanted)
+
+
+def test_a_curvilinear_grid_is_a_data_array(store, on_nodes, data):
+    y, x = np.mgrid[:4, :4]
+    places = {"lat": (("y", "x"), 40 + y + x / 4), "lon": (("y", "x"), 178 + x - y / 8)}
+    plain = data["noleap"].drop_vars(["lat", "lon"]).rename(lat="y", lon="x").assign_coords(places)
+    store.ingest("curved", plain, create=True)
+    for where, formula in [
+        (on_nodes, "d.pr.weighted(np.cos(np.deg2rad(d.lat))).mean(['y', 'x'])"),
+        (on_nodes, "xr.where(d.lon > 179.5, d.v, 0).rolling(time=3).sum().max('time')"),
+        (on_nodes, "xr.corr(d.pr, d.v.mean('lev'), 'time').isel(y=[2, 0], x=slice(1, 3))"),
+        (on_nodes, "(d.pr - d.pr.mean(['y', 'x'])).groupby('time.season').max()"),
+        (store, "d.pr.isel(x=slice(1, 3)).mean(['y', 'x'])"),
+        (store, "d.pr.diff('y').mean('x')"),
+    ]:
+        found, wanted = (eval(formula, {"np": np, "xr": xr, "d": each}) for each in (where["curved"], plain))
+        assert_same(found.compute(), wanted)
 
 
 def spread(x):

@@ -95,10 +95,17 @@ def test_steps_stamped_at_their_end_are_listed_as_they_are_read(store):
     stored = store["means"]
     assert stored.instant.count().to_job()["time"][0] == "2020-02-01"
     for x, march in ((stored.v, edges[3]), (stored.instant, edges[2])):
-        for label, stamp in (("2020-03", march), (edges[5], edges[5])):
-            assert list(np.ravel(x.sel(time=label).coords["time"])) == [stamp]
-            assert list(np.ravel(x.sel(time=label).max("lat").compute().time)) == [stamp]
-            assert list(np.ravel(x.max("lat").sel(time=label).compute().time)) == [stamp]
+        for label, stamp, shape in (
+            (slice("2020-03", "2020-03"), march, (1,)),
+            ("2020-03", march, (1,)),
+            (edges[5], edges[5], ()),
+        ):
+            for picked in (
+                x.sel(time=label),
+                x.sel(time=label).max("lat").compute(),
+                x.max("lat").sel(time=label).compute(),
+            ):
+                assert picked.coords["time"].shape == shape and picked.coords["time"] == stamp
 
 
 def test_a_handle_does_not_pass_to_a_new_dataset_of_its_name(cluster, store, data):

@@ -112,9 +112,16 @@ def test_operands_of_other_labels_are_refused(stored, one, other):
         stored[one] - stored[other].match_cell(stored[one])
 
 
+def test_operands_that_share_some_labels_meet_at_those(stored):
+    found = stored["days"] + stored["hours"].match_cell(stored["days"])
+    assert by_label(found) == by_label(CUBES["days"].v + CUBES["hours"].v)
+    assert list(by_label(found).values()) == [48, 96]
+
+
 def test_a_duration_is_no_label_of_bare_numbers(stored):
-    with pytest.raises(tx.Refused):
-        stored["numbered"].sel(k=slice(None, DAY))
+    for label in np.timedelta64(1, "ns"), slice(None, DAY):
+        with pytest.raises(tx.Refused):
+            stored["numbered"].sel(k=label)
 
 
 def test_later_data_must_have_the_same_labels(store, stored, tmp_path, monkeypatch):

@@ -17,7 +17,7 @@ def test_a_months_last_mean_can_be_picked_from_that_month(mirror):
     x, last = User.add(mirror.cluster, "ada").store()["m"].v, pd.Timestamp("2016-02-01")
     january, february = x.sel(time="2016-01"), x.sel(time="2016-02")
     for picked in (january.sel(time=last), x.sel(time=last).sel(time="2016-01")):
-        assert picked.coords["time"] == last
+        assert picked.coords["time"].shape == () and picked.coords["time"] == last
         assert (picked + x.sel(time=last)).count().compute() == 4
     for picked in (february.sel(time=last), x.sel(time=last).sel(time="2016-02")):
         with pytest.raises(Refused, match="No time is selected"):

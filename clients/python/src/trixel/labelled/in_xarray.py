@@ -28,6 +28,8 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
         # In arithmetic on chunked groups, xarray would give the other operand to Dask.
         arguments = [_deferred(each) for each in arguments]
     first, *others = arguments
+    if name == "sel" and isinstance(first, xr.DataArray | xr.Dataset):
+        _check_kinds(first, dict(*others[:1], **options))
     if name == "sel" and job is not None:
         parent, labels = sources.with_jobs_selection(first, dict(*others, **options), job)
         return parent.sel(labels)
@@ -66,7 +68,15 @@ def loaded(x: Any) -> Any:
     return x.copy(data=x.values) if isinstance(x, xr.DataArray) and isinstance(x.data, Deferred) else x
 
 
+def _check_kinds(x: xr.DataArray | xr.Dataset, labels: dict[Any, Any]) -> None:
+    """Stored whole numbers are float64 here, and xarray would cast a duration to that."""
+    for name, label in labels.items():
+        if name in x.indexes and x[name].dtype.kind == "f" and getattr(label, "dtype", x[name].dtype).kind in "mM":
+            raise KeyError(f"The labels of '{name}' are bare numbers, so none is {label!r}.")
+
+
 def _check_overlap(result: Any, operands: Sequence[Any]) -> None:
+    operands = [each._original_obj if isinstance(each, GroupBy) else each for each in operands]
     grids = [each for each in operands if isinstance(each, xr.DataArray | xr.Dataset)]
     for name in result.dims if isinstance(result, xr.DataArray | xr.Dataset) else ():
         lengths = [each.sizes[name] for each in grids if name in each.indexes and name in each.dims]

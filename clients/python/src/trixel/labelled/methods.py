@@ -145,6 +145,13 @@ def _interp(
     return interpolated({}, list(wanted))
 
 
+def _interp_like(x: Any, other: Any, method: str = "linear", **options: Any) -> Any:
+    coords = {name: other[name] for name in x.dims if name in other.indexes}
+    if options or any(each.dtype.kind not in "iufM" for each in coords.values()):
+        return NotImplemented
+    return _interp(x, coords, method)
+
+
 def weighted_mean(
     x: Any, weights: xr.DataArray, dim: Any = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
 ) -> Any:
@@ -177,7 +184,10 @@ def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **opti
         at = labels.where(y.notnull()).transpose(*y.dims)
         node = graph.reduced("slope", [node_of(y), node_of(at)], [y.get_axis_num(dim)], float)
         slope = xr.Variable([each for each in y.dims if each != dim], Deferred(node))
-        both = xr.Variable.concat([slope, y.mean([dim]) - slope * at.mean([dim])], "degree")
+        mean, centre = y.mean([dim]), at.mean([dim])
+        # Of the lines through a lone value, xarray gives the shortest once it has scaled its columns.
+        slope = slope.fillna(mean * centre / (centre**2 + (labels.values**2).mean()))
+        both = xr.Variable.concat([slope, mean - slope * centre], "degree")
         found[f"{name}_polyfit_coefficients" if name else "polyfit_coefficients"] = both
     coords = {name: each for name, each in x.coords.items() if name in x.dims and name != dim}
     return xr.Dataset(found, coords | {"degree": [1, 0]}, x.attrs)
@@ -250,6 +260,7 @@ BY_NAME: dict[str, Callable[..., Any]] = {
     "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
     "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
     "interp": _interp,
+    "interp_like": _interp_like,
     "interpolate_na": _gaps_interpolated,
     "polyfit": _polyfit,
     "where": _where,

@@ -84,7 +84,9 @@ def for_rising_axes(x: Any, labels: Mapping[str, Any]) -> dict[str, Any]:
 def finished(result: Any, plain: Any, spelling: Spelling) -> Any:
     """A job's result with the further coordinates and the types that xarray's has, and attributes that the user set."""
     bounds = [each.attrs.pop("bounds", each.encoding.pop("bounds", None)) for each in result.coords.variables.values()]
-    result = result.drop_vars([name for name in ("time", *MAP, *bounds) if name in result.coords and name not in plain.coords])
+    result = result.drop_vars(
+        [name for name in ("time", *MAP, *bounds) if name in result.coords and name not in plain.coords]
+    )
     for name, each in plain.coords.items():
         if name not in result.coords and all(dim in result.indexes and dim in plain.indexes for dim in each.dims):
             own = xr.DataArray(each.variable, {dim: plain.indexes[dim] for dim in each.dims})

@@ -165,7 +165,11 @@ def _holds(placed: Placed, driver: Driver) -> bool:
 
 def _offset(placed: Placed, driver: Driver, name: str) -> int | None:
     own, visited, domain = placed.labels[name], driver.labels[name], driver.placed.domain[name]
-    if (name in MAP and placed.is_curved) or not _are_alike(own, visited) or np.isnan(positions_in(domain, used(own))).any():
+    if (
+        (name in MAP and placed.is_curved)
+        or not _are_alike(own, visited)
+        or np.isnan(positions_in(domain, used(own))).any()
+    ):
         return None
     found = positions_in(domain, own) - positions_in(domain, visited)
     if name == "lon" and len(domain) > 2 and len({*(np.diff(domain, prepend=domain[-1]) % TURN).tolist()}) == 1:

@@ -46,6 +46,8 @@ class Deferred(NDArrayOperatorsMixin):
                     return Deferred(result)
                 target.node = cellwise.astype(result, target.dtype)
                 return target
+        if method == "__call__" and (found := functions.of_numbagg(ufunc, _recorded(operands), options)):
+            return Deferred(found)
         return _at_once(ufunc if method == "__call__" else getattr(ufunc, method), operands, options)
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, options: dict[str, Any]) -> Any:

@@ -93,7 +93,11 @@ def at_places(result: xr.DataArray, node: Node, placed: Placed) -> Values:
     index, labels = [], {public_name(name): each for name, each in placed.labels.items()}
     if placed.is_curved:
         numbers = {name: (each, np.arange(result.sizes[each]) / MICRO) for name, each in CURVED.items()}
-        result = result.reset_coords(drop=True).assign_coords(numbers).swap_dims({each: name for name, each in CURVED.items()})
+        result = (
+            result.reset_coords(drop=True)
+            .assign_coords(numbers)
+            .swap_dims({each: name for name, each in CURVED.items()})
+        )
     for name in result.dims:
         own = result[name].values
         own = times.millis_of(own) if name == "time" else (own * MICRO).round() if name in ("lat", "lon") else own

@@ -4,15 +4,17 @@ import re
 import warnings
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
 
 from trixel.lazy import graph
 from trixel.lazy.cellwise import clip, full_like, isin, node_of, rounded, where
 from trixel.lazy.graph import Node, Opaque, Values
 from trixel.lazy.moves import concatenate, indexed, moved, pad, reshape, stack, windows
 from trixel.lazy.reductions import einsum, gradient, product, quantiles, reduction, scan
+from trixel.lazy.windows import Span, rolling_reduction
 
 
 def generalized(function: Any, signature: str, operands: Sequence[Any], **options: Any) -> list[Node]:
@@ -53,6 +55,20 @@ def generalized(function: Any, signature: str, operands: Sequence[Any], **option
         )
         for place, (shape, dtype) in enumerate(zip(shapes, dtypes, strict=True))
     ]
+
+
+def of_numbagg(ufunc: np.ufunc, operands: Sequence[Any], options: dict[str, Any]) -> Node | None:
+    """What `xr.where` gives is of xarray's own class, whose `rolling` and `ffill` call these."""
+    name, (x, *numbers) = ufunc.__name__, operands
+    if options.keys() != {"axis"} or not isinstance(x, Node) or x.dtype.kind not in "iuf":
+        return None
+    axis = normalize_axis_index(options["axis"], len(x.shape))
+    if name == "ffill" and x.dtype.kind == "f" and numbers[0] >= x.shape[axis]:
+        return cast(Node, scan("ffill", x, axis))
+    if name in ("move_sum", "move_mean") and numbers[1] > 0:
+        span = Span(axis, int(numbers[0]) - 1, 0)
+        return rolling_reduction(name.removeprefix("move_"), x, [span], int(numbers[1]), 0, is_of_time=False)
+    return None
 
 
 _REDUCTIONS = "sum mean min max var std median argmin argmax".split()

@@ -200,6 +200,12 @@ def _taken(node: Node, index: Index, shape: Shape, taken: Callable[[Node], Node]
         case View():
             own = tuple(gathered(each, index, len(shape), UNUSED) for each in node.index)
             return _narrowed(replace(node, shape=shape, index=own))
+        case Cellwise(function=np.where, arguments=[Local() as test, value, other]) if (
+            value.dtype == other.dtype == node.dtype
+            and len(used := np.unique(gathered(test.values, index, len(shape)))) == 1
+        ):
+            # All these places lie in one part of a concatenation, so the others need not be computed.
+            return taken(value if used[0] else other)
         case Cellwise():
             return replace(node, shape=shape, arguments=tuple(map(taken, node.arguments)))
         case Scanned() if len(axes := varying(index[node.axis])) == 1:

@@ -260,7 +260,9 @@ class _Job:
         return tables.place_fields(name, labels)
 
     def _table(self, values: Values, known: Values | None = None) -> Expression:
-        if self._driver.placed.is_curved and any({*self._dimensions.get(axis, ())} & {*MAP} for axis in varying(values)):
+        if self._driver.placed.is_curved and any(
+            {*self._dimensions.get(axis, ())} & {*MAP} for axis in varying(values)
+        ):
             return self._table_on_curves(values, known)
         for axis in {*varying(values)} - self._fields.keys():
             labels = self._driver.labels
@@ -275,7 +277,12 @@ class _Job:
         """It must depend on the latitude alone, or on the longitude."""
         placed, (rows, columns) = self._driver.placed, (self._driver.labels[name] for name in MAP)
         shape = np.broadcast_shapes(rows.shape, columns.shape)
-        if not placed.curves or known is not None or np.broadcast_shapes(shape, values.shape) != shape or np.isnan(rows + columns).any():
+        if (
+            not placed.curves
+            or known is not None
+            or np.broadcast_shapes(shape, values.shape) != shape
+            or np.isnan(rows + columns).any()
+        ):
             raise LackingError(self._node)
         north, east = placed.curves()[:, rows.astype(int), columns.astype(int)].reshape(2, -1).astype(float)
         fields = tables.place_fields("lat", north) + tables.place_fields("lon", wrapped(east))
@@ -428,7 +435,12 @@ class _Job:
     def _on_new_grid(self) -> dict[str, tuple[int, range, Values]]:
         """If keys make even blocks of the map: for `lat` and `lon`, the result's axis, the centres and each group's."""
         node, found = self._node, {}
-        if self._driver.placed.is_curved or not node.keys or node.options == drivers.AS_LEVELS or self._driver.placed.query.on_cells()[0].area != Area():
+        if (
+            self._driver.placed.is_curved
+            or not node.keys
+            or node.options == drivers.AS_LEVELS
+            or self._driver.placed.query.on_cells()[0].area != Area()
+        ):
             return {}
         for axis, names in self._dimensions.items():
             if names not in (["lat"], ["lon"]):
@@ -452,7 +464,9 @@ class _Job:
 
         function, options = self._node.function, self._node.options
         match function, x:
-            case "max", Call(arguments=[Call(function=">" | ">=" | "<" | "<=" as sign, arguments=[value, Number() as limit])]) if x.function == HOLDS:
+            case "max", Call(
+                arguments=[Call(function=">" | ">=" | "<" | "<=" as sign, arguments=[value, Number() as limit])]
+            ) if x.function == HOLDS:
                 # Some value passes if the extreme does, which the nodes find without a formula.
                 extreme = aggregates.aggregate("max" if ">" in sign else "min")(masked(value))
                 return call(HOLDS, call(sign, extreme, limit))

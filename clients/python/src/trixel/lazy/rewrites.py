@@ -111,7 +111,12 @@ def with_levels_unrolled(node: Reduced) -> Reduced:
 
 
 def _pools_few_levels(node: Reduced) -> bool:
-    if node.keys or len(node.arguments) > 1 or node.function not in reductions.OF_TERMS or node.options.keys() - {"ddof"}:
+    if (
+        node.keys
+        or len(node.arguments) > 1
+        or node.function not in reductions.OF_TERMS
+        or node.options.keys() - {"ddof"}
+    ):
         return False
     for each in graph.walk(node.arguments[0], into=lambda each: isinstance(each, Cellwise)):
         match each:

@@ -134,7 +134,9 @@ def _pole(node: Expression) -> Expression | None:
             return call(">", x, Number(_GREATEST_EXPONENT))
         case Call(function="pow", arguments=[x, y]) if not (isinstance(y, Number) and 0 <= y.value <= _SAFE_POWER):
             is_real = call("or", call(">=", x, _ZERO), call("==", y, call("floor", y)))
-            return call("and", call("and", call("missing", node), is_real), call("not", call("missing", call("+", x, y))))
+            return call(
+                "and", call("and", call("missing", node), is_real), call("not", call("missing", call("+", x, y)))
+            )
     return None
 
 
