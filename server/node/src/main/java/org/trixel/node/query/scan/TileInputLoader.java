@@ -66,6 +66,8 @@ import org.trixel.piece.cut.PieceSplitter;
  * of which the catalog shows that the job can see no cell. Not thread-safe.
  */
 final class TileInputLoader {
+    private static final int MAX_NEIGHBOURS_IN_PLACE = 32;
+
     private static final Predicate<IngestUnit> EVERY_UNIT = Predicates.alwaysTrue();
 
     /** A patch, its entry in the header, and its share of the steps. */
@@ -221,7 +223,7 @@ final class TileInputLoader {
             storedSupplement(dataset, batch, home, reach)
                     .ifPresentOrElse(
                             key -> patches.addAll(visible(open(key, dataset, wanted), dataset, batch, wanted)),
-                            () -> oversizedSupplement(dataset, batch, home, reach, wanted)
+                            () -> supplementInPlace(dataset, batch, home, reach, wanted)
                                     .ifPresentOrElse(patches::addAll, () -> withoutSupplement.add(batch)));
         }
         Map<BatchId, List<GatheredSupplements.Part>> fetched = withoutSupplement.isEmpty()
@@ -468,7 +470,7 @@ final class TileInputLoader {
                         .filter(batch -> !isGathered(dataset)
                                 && !batch.halo().covers(reach)
                                 && !isInLeaves(batch, home)
-                                && !isOversized(dataset, batch, home, reach)
+                                && !isReadInPlace(dataset, batch, home, reach)
                                 && storedSupplement(dataset, batch, home, reach).isEmpty())
                         .toList());
     }
@@ -589,10 +591,27 @@ final class TileInputLoader {
         return site.isPresent() && site.get().halos().isOversized(dataset, batch.id(), home, reach);
     }
 
-    /** Reads it from the neighbours' own pieces. Empty if it is not too large to store, or this site lacks one of them. */
-    private Optional<List<Patch>> oversizedSupplement(
+    /** An exchange cuts and checks every layer of a grid, so it is spared if this node holds the few neighbours itself. */
+    private boolean isReadInPlace(Dataset dataset, StoredBatch batch, Tile home, Halo reach) {
+        if (isOversized(dataset, batch, home, reach)) {
+            return true;
+        }
+        if (site.isEmpty()
+                || dataset.halo().covers(reach)
+                || !(dataset.schema().geometry() instanceof RectilinearGrid)) {
+            return false;
+        }
+        List<Tile> sources = HaloExchange.sourceLeaves(dataset, batch, home, reach, site.get().map())
+                .limit(MAX_NEIGHBOURS_IN_PLACE + 1)
+                .toList();
+        return sources.size() <= MAX_NEIGHBOURS_IN_PLACE
+                && sources.stream().allMatch(source -> pieces.has(new PieceKey(batch.id(), source)));
+    }
+
+    /** Reads it from the neighbours' own pieces. Empty if it is not to be read so, or this site lacks one of them. */
+    private Optional<List<Patch>> supplementInPlace(
             Dataset dataset, StoredBatch batch, Tile home, Halo reach, Wanted wanted) {
-        if (!isOversized(dataset, batch, home, reach)) {
+        if (!isReadInPlace(dataset, batch, home, reach)) {
             return Optional.empty();
         }
         return site.orElseThrow()
