@@ -200,6 +200,8 @@ ON_NODES = [
     "xr.where(d.pr > 4, d.pr, 0).rolling(time=3, center=True).mean().max('time')",
     "xr.where(d.pr > 4, d.pr, np.nan).ffill('time').mean('time')",
     "d.pr.mean('time').idxmax('lat')",
+    "d.pr.assign_coords(wet=d.pr > 4).groupby(['wet', 'time.month']).mean()",
+    "d[['pr']].assign(k=d.pr // 4).groupby(k=xr.groupers.UniqueGrouper(), pr=xr.groupers.BinGrouper([0, 3, 9])).sum()",
     "d.pr.where(d.pr > 15).polyfit('time', 1).polyfit_coefficients.sel(degree=0)",
     "d[['pr']].resample(time='MS').sum().compute().to_dataarray()",
     "xr.where(d.pr > 0, d.v / d.pr, 0).mean('time')",

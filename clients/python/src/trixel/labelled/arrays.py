@@ -158,7 +158,7 @@ def _step(
         # Anything but a reduction needs a lazy key's values.
         again = cache(lambda: take(values, *mapped(loaded, keys), **mapped(loaded, plain_options)))
         own = arguments[0] if isinstance(arguments[0], _Shaped) else values
-        return GroupBy(plain, job, own, again if isinstance(plain, groups.Grouping) else None)
+        return GroupBy(plain, job, own, again if isinstance(plain, groups.LazyGroups) else None)
     if spellings.pairs_levels_otherwise(job, plain):
         return _of_job(job, operands)
     result = _shaped(plain, job)
@@ -489,7 +489,7 @@ class GroupBy(_Operators):
 
     def _operation(self, reduction: str) -> str:
         kind = type(self._grouped).__name__.removeprefix("DataArray").removeprefix("Dataset")
-        return f"{kind.lower().replace('grouping', 'groupby')}(...).{reduction}"
+        return f"{kind.lower().replace('lazygroups', 'groupby')}(...).{reduction}"
 
     def __iter__(self) -> Iterator[Any]:
         return map(_shaped, self._plain())

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 from xarray.core.resample import Resample
-from xarray.groupers import BinGrouper, UniqueGrouper
+from xarray.groupers import BinGrouper, Grouper, UniqueGrouper
 
 from trixel.labelled.methods import node_of, reduced_variable
 from trixel.lazy import cellwise, graph
@@ -38,24 +38,47 @@ def of_xarray(groups: Any) -> list[Grouping]:
     return found
 
 
-def of_lazy_key(x: Any, method: str, arguments: Sequence[Any], options: dict[str, Any]) -> Grouping | None:
-    """For one key with lazy values, by `groupby` or `groupby_bins`."""
-    key, *others = arguments or [options.get("group")]
+class LazyGroups(NamedTuple):
+    """Groups by keys of which at least one has lazy values, which xarray itself would compute first."""
+
+    groupings: list[Grouping]
+
+
+def of_lazy_keys(x: Any, method: str, arguments: Sequence[Any], options: dict[str, Any]) -> LazyGroups | None:
+    """By `groupby` or `groupby_bins`."""
+    group, *others = arguments or [options.get("group")]
     options = {name: each for name, each in options.items() if name != "group"}
-    grouper: Any = UniqueGrouper()
-    if key is None and len(options) == 1:
-        (key, grouper), options = next(iter(options.items())), {}
-    key = (
-        x[key]
-        if isinstance(key, str) and key in x.coords or isinstance(x, xr.Dataset) and isinstance(key, str) and key in x
-        else key
-    )
-    if not (isinstance(key, xr.DataArray) and isinstance(key.data, Deferred)) or key.dtype.kind not in "biuf":
-        return None
+    keys: list[tuple[Any, Any]]
     if method == "groupby_bins":
         names = "bins", "right", "labels", "precision", "include_lowest"
-        grouper, others, options = BinGrouper(**dict(zip(names, others, strict=False)), **options), [], {}
-    if others or options or {*key.dims} - {*x.dims}:
+        keys = [(group, BinGrouper(**dict(zip(names, others, strict=False)), **options))]
+    elif others or (options and group is not None) or not all(isinstance(each, Grouper) for each in options.values()):
+        return None
+    elif group is None or isinstance(group, Mapping):
+        keys = list((group or options).items())
+    else:
+        keys = [(each, UniqueGrouper()) for each in (group if isinstance(group, list) else [group])]
+
+    def lazy(key: Any) -> xr.DataArray | None:
+        key = x[key] if isinstance(key, str) and key in (x if isinstance(x, xr.Dataset) else x.coords) else key
+        return key if isinstance(key, xr.DataArray) and isinstance(key.data, Deferred) else None
+
+    if all(lazy(key) is None for key, _ in keys):
+        return None
+    found = []
+    for key, grouper in keys:
+        if (values := lazy(key)) is not None:
+            own = _of_lazy_key(x, values, grouper)
+        else:
+            own = of_xarray(x.groupby({key: grouper}))[0] if isinstance(key, str) else None
+        if own is None:
+            return None
+        found.append(own)
+    return LazyGroups(found)
+
+
+def _of_lazy_key(x: Any, key: xr.DataArray, grouper: Any) -> Grouping | None:
+    if key.dtype.kind not in "biuf" or {*key.dims} - {*x.dims}:
         return None
     xr.align(x, key, join="exact", copy=False)
     name, values = key.name or "group", key.variable
@@ -132,6 +155,8 @@ def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[An
     grouped, dim = list(dict.fromkeys(name for each in groupings for name in each.codes.dims)), options.pop("dim", None)
     dims = grouped if dim is None else list(x.dims) if dim is ... else [dim] if isinstance(dim, str) else list(dim)
     arrays = dict(x.data_vars) if isinstance(x, xr.Dataset) else {x.name: x}
+    for each in groupings if isinstance(x, xr.Dataset) else ():
+        arrays.pop(each.name, None)
     if not {*grouped} <= {*dims} <= {*x.dims} or not all({*grouped} <= {*each.dims} for each in arrays.values()):
         return NotImplemented
     if any(each.name in x.dims and each.name not in dims for each in groupings):

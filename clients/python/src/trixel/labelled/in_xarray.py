@@ -13,7 +13,7 @@ from trixel.errors import Error, Refused, bad_job
 from trixel.labelled import groups, methods, sources
 from trixel.lazy.duck import Deferred
 
-GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.Grouping
+GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.LazyGroups
 ERRORS = TypeError, KeyError, IndexError, OverflowError, ValueError
 
 
@@ -33,7 +33,7 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
     if name == "sel" and job is not None:
         parent, labels = sources.with_jobs_selection(first, dict(*others, **options), job)
         return parent.sel(labels)
-    if name in ("groupby", "groupby_bins") and (grouping := groups.of_lazy_key(first, name, others, options)):
+    if name in ("groupby", "groupby_bins") and (grouping := groups.of_lazy_keys(first, name, others, options)):
         return grouping
     if name in methods.BY_NAME and isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
         if (result := methods.BY_NAME[name](*arguments, **options)) is not NotImplemented:
@@ -90,9 +90,9 @@ def _check_overlap(result: Any, operands: Sequence[Any]) -> None:
 def reduced(
     x: Any, grouped: Any, plain: Callable[[], Any], name: str, arguments: Sequence[Any], options: dict[str, Any]
 ) -> Any:
-    """`grouped` is xarray's groups or windows of `x`, or a lazy `Grouping`, of which `plain` gives xarray's."""
-    if isinstance(grouped, GroupBy | groups.Grouping) and sources.nodes_in(x):
-        groupings = [grouped] if isinstance(grouped, groups.Grouping) else groups.of_xarray(grouped)
+    """`grouped` is xarray's groups or windows of `x`, or `LazyGroups`, of which `plain` gives xarray's."""
+    if isinstance(grouped, groups.LazyGroups) or (isinstance(grouped, GroupBy) and sources.nodes_in(x)):
+        groupings = grouped.groupings if isinstance(grouped, groups.LazyGroups) else groups.of_xarray(grouped)
         if (result := groups.reduced(x, groupings, name, arguments, options)) is not NotImplemented:
             return result
     if isinstance(grouped, Weighted) and name == "mean":
