@@ -102,3 +102,12 @@ def test_operands_are_fetched_at_one_snapshot(store, data, monkeypatch):
 
     monkeypatch.setattr(rows, "fetched", fetched_and_replaced)
     assert wind.equals(wind)
+
+
+def test_a_swaths_rows_and_dates_have_xarrays_names(store, strict, data):
+    wind, plain = store["track"].wind, data["track"].wind
+    assert strict["track"].wind.sum("obs").compute() == plain.sum("obs")
+    np.testing.assert_array_equal(wind[wind > 9], plain[plain > 9])
+    for name in "day", "dayofweek":
+        found, wanted = (x.groupby(getattr(x.time.dt, name)).max() for x in (wind, plain))
+        xr.testing.assert_equal(found, wanted)

@@ -200,6 +200,12 @@ ON_NODES = [
     "xr.where(d.pr > 4, d.pr, 0).rolling(time=3, center=True).mean().max('time')",
     "xr.where(d.pr > 4, d.pr, np.nan).ffill('time').mean('time')",
     "d.pr.mean('time').idxmax('lat')",
+    "d.pr.clip(-np.inf, 9).where(d.pr < np.inf).mean('time')",
+    "(d.pr % 0.1).mean('time') + (d.pr // -0.1).mean('time') + (d.pr // 0.05).mean('time')",
+    "(np.log1p(d.pr * 1e-12) + np.expm1(d.pr * 1e-12) + np.tanh(d.pr * 1e-12)).mean('time') * 1e12",
+    "d.v.sel(time=d.pr.mean(['lat', 'lon']).idxmax()).mean('lev') * d.pr.max(['lat', 'lon']).idxmin('time').dt.day",
+    "d.v.isel(time=d.pr.mean(['lat', 'lon']).argmax('time')).mean('lev')",
+    "d.pr.isel(time=[1, 1, 2]).reset_index('time', drop=True) * xr.DataArray([1, 2, 3], dims='time')",
     "d.pr.assign_coords(wet=d.pr > 4).groupby(['wet', 'time.month']).mean()",
     "d[['pr']].assign(k=d.pr // 4).groupby(k=xr.groupers.UniqueGrouper(), pr=xr.groupers.BinGrouper([0, 3, 9])).sum()",
     "d.pr.where(d.pr > 15).polyfit('time', 1).polyfit_coefficients.sel(degree=0)",
@@ -235,6 +241,11 @@ def test_an_infinity_is_numpys_or_is_refused(store, on_nodes, data, formula):
     assert_same(found.compute(), wanted)
     with pytest.raises(tx.Refused, match=r"no infinities.*where\(y != 0\)"):
         refused.compute()
+
+
+def test_an_infinite_fill_is_computed_here(store, data):
+    found, wanted = (each["noleap"].pr.where(lambda x: x > 15, np.inf).min("time") for each in (store, data))
+    assert_same(found.compute(), wanted)
 
 
 def test_a_ratio_of_reductions_may_be_infinite(on_nodes, data):

@@ -18,11 +18,11 @@ from trixel.cells.selection import Selection
 from trixel.errors import NotFound, Refused, bad_argument
 from trixel.query.area import FIRST_LONGITUDE
 from trixel.query.expression import Level, all_levels
+from trixel.query.frames import ROW
 from trixel.query.selection import labels_of
 from trixel.result.header import attributes_of
 from trixel.v1.export_pb2 import ExportWindow
 
-ROW = "obs"
 _COORDINATES = ("time", "lat", "lon")
 _BYTES_OF_PLACE = 24
 _VALUES_A_CHUNK = 1 << 22

@@ -341,7 +341,9 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
 
     @property
     def dt(self) -> Any:  # type: ignore[override]
-        return _TimeFields(_bare(self).dt, job.dt if (job := _job(self)) is not None and job._is_time() else None)
+        # xarray looks at the dates of other calendars themselves.
+        plain = (loaded(_bare(self)) if self.dtype == object else _bare(self)).dt
+        return _TimeFields(plain, job.dt if (job := _job(self)) is not None and job._is_time() else None)
 
 
 class Dataset(_Shaped, xr.Dataset):
@@ -356,9 +358,12 @@ class _TimeFields:
 
     def __getattr__(self, name: str) -> Any:
         job = getattr(self._job, name, None)
-        return (
-            UnshapedArray(job) if self._plain is None and job is not None else _shaped(getattr(self._plain, name), job)
-        )
+        if not isinstance(self._plain, Unshaped):
+            return _shaped(getattr(self._plain, name), job)
+        if job is None:
+            return getattr(self._plain._fetched(f"dt.{name}").dt, name)
+        (entry,) = job._query.entries.values()
+        return UnshapedArray(job._with(replace(job._query, entries={name: entry})))
 
 
 class Unshaped(_Values):
@@ -395,7 +400,7 @@ class Unshaped(_Values):
         if name.startswith("_") or name in ("variable", "data", "encoding"):
             raise AttributeError(name)
         if name == "dt":
-            return _TimeFields(None, self._job.dt)
+            return _TimeFields(self, self._job.dt)
         if name == "data_vars":
             return {key: _of_job(each, ()) for key, each in self._job.data_vars.items()}
         is_own = hasattr(type(self._job), name) or (kind is xr.Dataset and name in self._job)
@@ -426,7 +431,9 @@ class UnshapedArray(Unshaped):
     __slots__ = ()
 
     def __getitem__(self, key: Any) -> Any:
-        return self._fetched("[]")[key]
+        snapshot = rows.OneSnapshot()
+        values, key = mapped(partial(_unspelled, "[]", snapshot), [self, key])
+        return values[key]
 
 
 class UnshapedDataset(Unshaped):

@@ -28,7 +28,15 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
         # In arithmetic on chunked groups, xarray would give the other operand to Dask.
         arguments = [_deferred(each) for each in arguments]
     first, *others = arguments
+    if name in ("isel", "[]"):
+        # xarray would take one lazy position for an array of them.
+        others, options = mapped(
+            lambda each: loaded(each) if getattr(each, "dims", None) == () else each, [others, options]
+        )
+        arguments = [first, *others]
     if name == "sel" and isinstance(first, xr.DataArray | xr.Dataset):
+        others, options = mapped(loaded, [others, options])
+        arguments = [first, *others]
         _check_kinds(first, dict(*others[:1], **options))
     if name == "sel" and job is not None:
         parent, labels = sources.with_jobs_selection(first, dict(*others, **options), job)

@@ -4,6 +4,7 @@ Each is here in numpy's steps. xarray still gives the labels. One that gives `No
 """
 
 from collections.abc import Callable, Hashable, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,8 @@ from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Key, Node
 from trixel.lazy.windows import Span, rolling_reduction
 from trixel.query.aggregates import METHODS
+
+_SPARE = "__spare__"
 
 
 def node_of(x: xr.DataArray | xr.Variable) -> Node:
@@ -193,6 +196,14 @@ def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **opti
     return xr.Dataset(found, coords | {"degree": [1, 0]}, x.attrs)
 
 
+def _label_of_extreme(name: str, x: Any, dim: Any = None, **options: Any) -> Any:
+    """xarray cannot pick by one lazy position, so a series gains a dimension for a moment."""
+    arrays = x.data_vars.values() if isinstance(x, xr.Dataset) else [x]
+    if all(each.ndim != 1 for each in arrays) or (dim is None and len(x.dims) != 1):
+        return NotImplemented
+    return getattr(x.expand_dims(_SPARE), name)(dim or next(iter(x.dims)), **options).squeeze(_SPARE)
+
+
 def _where(x: Any, cond: Any, *others: Any, drop: bool = False, **options: Any) -> Any:
     if not (drop and isinstance(cond, xr.DataArray | xr.Dataset)):
         return NotImplemented
@@ -259,6 +270,7 @@ BY_NAME: dict[str, Callable[..., Any]] = {
     "quantile": _quantile,
     "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
     "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
+    **{name: partial(_label_of_extreme, name) for name in ("idxmin", "idxmax")},
     "interp": _interp,
     "interp_like": _interp_like,
     "interpolate_na": _gaps_interpolated,

@@ -14,7 +14,6 @@ from trixel import cells
 from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray
 from trixel.catalog import Catalog, Description, PinnedCoverage
-from trixel.cells import ROW
 from trixel.cells.axes import ATTRIBUTES, dates_of
 from trixel.cells.positions import degrees_east
 from trixel.errors import Refused
@@ -23,7 +22,7 @@ from trixel.query import compiler, grouping, limits, logic
 from trixel.query.area import MICRO, TURN
 from trixel.query.expression import Expression, Level, Number, all_levels, walk
 from trixel.query.formulas import unused
-from trixel.query.frames import MAP, Cells, Shape, Stored, Variable
+from trixel.query.frames import MAP, ROW, Cells, Shape, Stored, Variable
 from trixel.query.model import Query
 from trixel.times import DAY
 

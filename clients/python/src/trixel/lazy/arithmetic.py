@@ -1,13 +1,14 @@
 """numpy's functions of single cells, in a job's own."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
 import numpy as np
 
-from trixel.lazy.graph import Cellwise, cast
+from trixel.lazy.graph import Cellwise, Local, Node, cast
 from trixel.query import infinities, logic
 from trixel.query.expression import Expression, Number, call
 
@@ -37,6 +38,17 @@ def _other_leg(x: Expression) -> Expression:
     return call("sqrt", call("*", call("-", _ONE, x), call("+", _ONE, x)))
 
 
+def _near_zero(x: Expression, curvature: float, elsewhere: Expression) -> Expression:
+    """Where adding 1 would lose most of its digits, two terms of a function's series have them all."""
+    series = call("+", x, call("*", call("*", x, x), Number(curvature)))
+    return call("if", call("<", call("abs", x), Number(1e-5)), series, elsewhere)
+
+
+def _tanh(x: Expression) -> Expression:
+    grown = call("exp", call("least", call("*", _TWO, x), Number(99)))
+    return _near_zero(x, 0, call("-", _ONE, call("/", _TWO, call("+", grown, _ONE))))
+
+
 def _power(x: Expression, y: Expression) -> Expression:
     return call("*", x, x) if y == _TWO else call("sqrt", x) if y == Number(0.5) else logic.applied("pow", x, y)
 
@@ -52,26 +64,29 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     np.rad2deg: lambda x: call("*", x, Number(180 / math.pi)),
     np.degrees: lambda x: call("*", x, Number(180 / math.pi)),
     np.tan: lambda x: call("/", call("sin", x), call("cos", x)),
-    np.tanh: lambda x: call(
-        "-", _ONE, call("/", _TWO, call("+", call("exp", call("least", call("*", _TWO, x), Number(99))), _ONE))
-    ),
+    np.tanh: _tanh,
     np.arctan: lambda x: call("atan2", x, _ONE),
     np.arcsin: lambda x: call("atan2", x, _other_leg(x)),
     np.arccos: lambda x: call("atan2", _other_leg(x), x),
     np.log10: lambda x: call("/", call("log", x), Number(math.log(10))),
     np.log2: lambda x: call("/", call("log", x), Number(math.log(2))),
-    np.log1p: lambda x: call("log", call("+", _ONE, x)),
-    np.expm1: lambda x: call("-", call("exp", x), _ONE),
+    np.log1p: lambda x: _near_zero(x, -0.5, call("log", call("+", _ONE, x))),
+    np.expm1: lambda x: _near_zero(x, 0.5, call("-", call("exp", x), _ONE)),
     np.ceil: _ceiling,
     np.trunc: _whole_part,
     np.rint: _rounded,
     np.sign: lambda x: call("-", call(">", x, _ZERO), call("<", x, _ZERO)),
-    np.floor_divide: lambda x, y: call("floor", call("/", x, y)),
+    np.floor_divide: lambda x, y: logic.divided(x, y)[0],
     np.fmin: partial(_either, "least"),
     np.fmax: partial(_either, "greatest"),
     np.isfinite: infinities.is_finite,
     np.isinf: lambda x: call("and", call("not", call("missing", x)), call("not", infinities.is_finite(x))),
     np.logical_xor: lambda x, y: logic.applied("!=", logic.truth(x), logic.truth(y)),
+}
+_SAME_WITH_LARGEST: dict[Any, list[float]] = {
+    **dict.fromkeys((np.less, np.less_equal, np.greater, np.greater_equal, np.equal, np.not_equal), [-np.inf, np.inf]),
+    np.minimum: [np.inf],
+    np.maximum: [-np.inf],
 }
 _OF_BOOLEANS: dict[Any, Any] = {
     **dict.fromkeys((np.bitwise_and, np.multiply), np.logical_and),
@@ -79,6 +94,19 @@ _OF_BOOLEANS: dict[Any, Any] = {
     np.invert: np.logical_not,
     np.bitwise_xor: np.logical_xor,
 }
+
+
+def finite_arguments(step: Cellwise) -> Iterator[Node]:
+    """To a comparison with finite values, or as a limit that they never reach, the largest number is as an infinity."""
+    for each in step.arguments:
+        if isinstance(each, Local) and each.dtype.kind == "f" and step.function in _SAME_WITH_LARGEST:
+            is_replaced = np.isin(each.values, _SAME_WITH_LARGEST[step.function])
+            each = (
+                replace(each, values=np.where(is_replaced, np.nan_to_num(each.values.astype(float)), each.values))
+                if is_replaced.any()
+                else each
+            )
+        yield each
 
 
 def of_numbers(function: Any, *arguments: Expression) -> Expression:

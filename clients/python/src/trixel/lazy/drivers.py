@@ -27,6 +27,7 @@ class Driver(NamedTuple):
 
 
 def as_driver(placed: Placed, argument: Node, pooled: Collection[int]) -> Driver:
+    """No cell may be visited for two places along the `pooled` axes."""
     labels = {name: placed.labels[name] for name in placed.domain}
     unfit, taken = set(), dict[int, str]()
     for name, own in labels.items():

@@ -141,7 +141,12 @@ class Opaque(Step):
 
 def local(values: Any) -> Local:
     values = np.asarray(values)
-    compact = values[tuple(slice(None if stride else 1) for stride in values.strides)]
+    compact = values[(*(slice(None if stride else 1) for stride in values.strides), ...)]
+    for axis in varying(compact) if compact.size and compact.dtype.kind in "biuf" else ():
+        # xarray writes some masks out in full.
+        first = compact.take([0], axis)
+        if (compact.take([-1], axis) == first).all() and (compact == first).all():
+            compact = first
     # A copy, since the user may go on to change theirs.
     return Local(values.shape, values.dtype, np.array(compact))
 

@@ -55,6 +55,10 @@ class _NotAlongTimeError(LackingError):
         self.scan = node
 
 
+class _SharedVisitError(Exception):
+    """One cell is visited for several places of the result, at which something else differs."""
+
+
 class _LargeTableError(LackingError):
     def __init__(self, table: Local, user: Node, driver: drivers.Driver) -> None:
         super().__init__(user)
@@ -111,10 +115,12 @@ class Lowering:
 
     def _reduced(self, node: Reduced) -> Placed:
         staged: dict[Node, Node] = {}
-        node = rewrites.with_levels_unrolled(node)
+        node, shares_visits = rewrites.with_levels_unrolled(node), True
         while True:
             try:
-                return _Job(self, node, staged).placed()
+                return _Job(self, node, staged, shares_visits=shares_visits).placed()
+            except _SharedVisitError:
+                shares_visits = False
             except _NotAlongTimeError as error:
                 scan = error.scan
                 length = scan.shape[scan.axis]
@@ -167,9 +173,14 @@ class Lowering:
 
 
 class _Job:
-    """`staged` has steps that it is to read from a stage, each with the node that gives the same values."""
+    """`staged` has steps that it is to read from a stage, each with the node that gives the same values.
 
-    def __init__(self, lowering: Lowering, node: Reduced, staged: dict[Node, Node]) -> None:
+    If it `shares_visits`, a label that the result has twice is computed once.
+    """
+
+    def __init__(self, lowering: Lowering, node: Reduced, staged: dict[Node, Node], *, shares_visits: bool) -> None:
+        self._distinct_axes = node.axes if shares_visits else range(len(node.arguments[0].shape))
+        self._shares_visits = shares_visits
         self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
         staged = rewrites.too_large(node.inputs) | staged
@@ -204,7 +215,7 @@ class _Job:
 
     def _best_driver(self) -> drivers.Driver:
         def candidate(view: Node) -> drivers.Driver:
-            return drivers.as_driver(self._views[view], self._node.arguments[0], self._node.axes)
+            return drivers.as_driver(self._views[view], self._node.arguments[0], self._distinct_axes)
 
         view, best = max(((view, candidate(view)) for view in self._views), key=lambda each: each[1].rank)
         if best.unfit:
@@ -271,7 +282,18 @@ class _Job:
                 if axis in self._loops
                 else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
             )
-        return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+        try:
+            return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+        except tables.TooLargeError:
+            visited = (
+                self._driver.labels[name]
+                for axis in varying(values)
+                for name in self._dimensions.get(axis, ())
+                if name == "time" or len(self._dimensions[axis]) == 1
+            )
+            if self._shares_visits and any(len(used(each)) < np.count_nonzero(~np.isnan(each)) for each in visited):
+                raise _SharedVisitError from None
+            raise
 
     def _table_on_curves(self, values: Values, known: Values | None) -> Expression:
         """It must depend on the latitude alone, or on the longitude."""
@@ -301,6 +323,8 @@ class _Job:
         if node not in self._formulas:
             found = None
             match node:
+                case Local() if node.dtype.kind == "f" and np.isinf(node.values).any():
+                    raise LackingError(replace(node, operation="an infinity"))
                 case Local() if node.dtype.kind in "biuf":
                     try:
                         found = self._table(node.values)
@@ -310,7 +334,9 @@ class _Job:
                 case _ if node in self._read_whole:
                     found = self._read(node) if node in self._views else NULL
                 case Cellwise():
-                    found = arithmetic.formula(node, [self._formula(each) for each in node.arguments])
+                    found = arithmetic.formula(
+                        node, [self._formula(each) for each in arithmetic.finite_arguments(node)]
+                    )
                 case Scanned():
                     found = self._scan(node)
             if found is None:

@@ -36,6 +36,8 @@ CYCLES = {
 # A job's own cycle counts 29 February, so this one is classes of its field.
 NOLEAP_DAYS = CYCLES["day_of_year"]._replace(field="day_of_365", values=range(1, 366))
 MAP = ("lat", "lon")
+# The dimension of a swath's cells.
+ROW = "obs"
 SAME_CELL = (("match", "cell"),)
 TWIN_SUFFIX = "__or_gap"
 

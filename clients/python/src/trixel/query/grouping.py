@@ -12,6 +12,7 @@ from trixel.query.expression import NULL, OR_ZERO, Aggregate, Call, Expression, 
 from trixel.query.frames import (
     MAP,
     NOLEAP_DAYS,
+    ROW,
     Cells,
     Classes,
     Cycle,
@@ -66,6 +67,8 @@ def names_in(dim: Dimensions) -> frozenset[str] | None:
 
 def pooling_of(cells: Cells, operands: Sequence[Query], keys: Keys | None, dim: Dimensions) -> Pooling:
     named = names_in(dim)
+    if named and ROW in named and cells.source.shape.is_swath and all(ROW not in each.levels() for each in operands):
+        named = named - {ROW} | {"time", *MAP}
     if given := operands[0].pooling:
         if keys or named not in (None, given.dimensions) or cells != given.reduction.cells:
             raise bad_job("The entries of agg share its cells, groups and dim. Their functions cannot have their own.")

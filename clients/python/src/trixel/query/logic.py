@@ -5,6 +5,8 @@ A job's test of a missing value is missing, as in SQL. numpy's is false, but for
 
 from functools import partial, reduce
 
+import numpy as np
+
 from trixel.errors import bad_job
 from trixel.query.expression import HOLDS, NULL, OR_ZERO, Aggregate, Call, Expression, Number, Text, call
 from trixel.query.frames import Variable
@@ -43,7 +45,18 @@ def applied(function: str, *arguments: Expression) -> Expression:
         return call(logical, *map(truth, arguments))
     if function == "pow" and (arguments[0] == Number(1) or arguments[1] == _ZERO):
         return call("if", call("missing", call("pow", *arguments)), Number(1), Number(1))
-    return call(function, *arguments)
+    return divided(*arguments)[1] if function == "mod" else call(function, *arguments)
+
+
+def divided(x: Expression, y: Expression) -> tuple[Expression, Expression]:
+    """numpy's whole quotient and remainder. Those are exact, though `x / 0.1` may round up to a whole number."""
+    quotient = call("floor", call("/", x, y))
+    if not isinstance(y, Number) or abs(y.value) > 2**53 or (high := float(np.float32(y.value))) == y.value:
+        return quotient, call("mod", x, y)
+    # The product with the divisor's leading bits is exact.
+    rest = call("-", call("-", x, call("*", quotient, Number(high))), call("*", quotient, Number(y.value - high)))
+    is_over = call("<" if y.value > 0 else ">", rest, _ZERO)
+    return call("-", quotient, is_over), call("+", rest, call("*", is_over, y))
 
 
 def where(value: Expression, condition: Expression, other: Expression) -> Expression:
