@@ -11,7 +11,7 @@ import numpy as np
 import xarray as xr
 
 from trixel.lazy import cellwise, graph, reductions
-from trixel.lazy.duck import Deferred
+from trixel.lazy.duck import Deferred, Lookup
 from trixel.lazy.graph import Key, Node
 from trixel.lazy.windows import Span, rolling_reduction
 from trixel.query.aggregates import METHODS
@@ -197,11 +197,21 @@ def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **opti
 
 
 def _label_of_extreme(name: str, x: Any, dim: Any = None, **options: Any) -> Any:
-    """xarray cannot pick by one lazy position, so a series gains a dimension for a moment."""
-    arrays = x.data_vars.values() if isinstance(x, xr.Dataset) else [x]
-    if all(each.ndim != 1 for each in arrays) or (dim is None and len(x.dims) != 1):
+    """xarray's own first fills the series that have no value, which would take a stage and a second scan."""
+    if dim is None and len(x.dims) != 1:
         return NotImplemented
-    return getattr(x.expand_dims(_SPARE), name)(dim or next(iter(x.dims)), **options).squeeze(_SPARE)
+
+    def values(own: xr.DataArray, array: xr.DataArray) -> Any:
+        if array.dtype.kind != "f" or dim not in array.dims or not array.size or options.keys() - {"keep_attrs"}:
+            return NotImplemented
+        node = graph.reduced(name.replace("idx", "arg"), [node_of(array)], [array.dims.index(dim)], int, empty=0)
+        positions = xr.Variable([each for each in array.dims if each != dim], Deferred(node))
+        labels = xr.Variable([dim], Lookup(graph.local(array[dim].values)))
+        return labels[(positions,)].where(array.variable.count([dim]) > 0).astype(own.dtype)
+
+    # xarray cannot pick by one lazy position, so a series needs a further dimension.
+    dim, x = dim or next(iter(x.dims)), x.expand_dims(_SPARE)
+    return with_values(getattr(x, name)(dim, **options), x, values).squeeze(_SPARE)
 
 
 def _where(x: Any, cond: Any, *others: Any, drop: bool = False, **options: Any) -> Any:

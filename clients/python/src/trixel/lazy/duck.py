@@ -127,7 +127,7 @@ def _computed(nodes: list[Node], otherwise: str | None = None) -> list[Values]:
     return evaluation.computed(nodes, None if is_answer else operation)
 
 
-class _Lookup(Deferred, ExplicitlyIndexed):
+class Lookup(Deferred, ExplicitlyIndexed):
     """xarray picks from an array by lazy positions only if it does its own indexing, as for `idxmax`."""
 
     @property
@@ -172,7 +172,7 @@ class _Manager(ChunkManagerEntrypoint[Any]):
         return tuple((length,) for length in shape)
 
     def from_array(self, data: Any, chunks: Any, **_: Any) -> Deferred:
-        return _Lookup(cellwise.node_of(data))
+        return Lookup(cellwise.node_of(data))
 
     def compute(self, *data: Any, **_: Any) -> tuple[Any, ...]:
         values = iter(_computed([each.node for each in data if isinstance(each, Deferred)]))

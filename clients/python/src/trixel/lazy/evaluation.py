@@ -109,6 +109,6 @@ def at_places(result: xr.DataArray, node: Node, placed: Placed) -> Values:
     assert not labels, labels
     values = in_numpy.picked(result.values, tuple(index), len(node.shape))
     values = values if placed.gaps is None else np.where(placed.gaps, placed.fill, values)
-    if isinstance(node, Reduced) and node.function.startswith("arg") and np.isnan(values).any():
+    if isinstance(node, Reduced) and node.function.startswith("arg") and not node.options and np.isnan(values).any():
         raise ValueError("All-NaN slice encountered")
     return values.astype(node.dtype, copy=False) if node.dtype.kind == "f" else np.nan_to_num(values).astype(node.dtype)

@@ -116,6 +116,7 @@ class Reduced(Step):
     """Pools some axes, on which alone the keys depend. Its own are the others, and then one for each key.
 
     It skips NaN in any argument. `function` is a job's aggregate, and `options` are numpy's.
+    With the option `empty`, the position of an extreme among no values is 0, and no error.
     """
 
     function: str

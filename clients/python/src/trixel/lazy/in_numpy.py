@@ -113,6 +113,8 @@ def _reduced(node: Reduced, values: Values, keys: list[Values]) -> Any:
             # Its second argument is each value's position.
             ordered = rows if node.function == "at_min" else rows[..., ::-1]
             return np.take_along_axis(ordered, np.isnan(ordered).argmin(-1, keepdims=True), -1)[..., 0]
+        if "empty" in node.options:
+            return getattr(np, f"nan{node.function}")(np.where(np.isnan(rows).all(-1, keepdims=True), 0, rows), axis=-1)
         rows = rows.astype(float) if node.function == "quantile" else rows
         return getattr(np, f"nan{node.function}")(rows, axis=-1, **node.options)
 

@@ -12,7 +12,7 @@ import numpy as np
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, drivers, fusion, graph, groupings, rewrites, tables
+from trixel.lazy import arithmetic, drivers, fusion, graph, groupings, rewrites, shortcuts, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
 from trixel.lazy.places import Placed, Source, covering, used, wrapped
 from trixel.lazy.tables import Dates, Field
@@ -23,7 +23,6 @@ from trixel.query.expression import (
     HOLDS,
     NULL,
     SO_FAR,
-    Call,
     Expression,
     Level,
     Number,
@@ -447,7 +446,8 @@ class _Job:
         # Each place along a pooled axis counts, even if the values are the same at all.
         masks += [call("==", loop, loop) for loop in looped.values() if loop.dimension not in all_levels(x)]
         pooled = frozenset(loop.dimension for axis, loop in looped.items() if axis in node.axes)
-        query = grouping.reduced(Pooling(frame, pooled), {"value": self._aggregate(x, masks)})
+        pooling = Pooling(frame, pooled)
+        query = grouping.reduced(pooling, {"value": self._aggregate(x, masks, pooling)})
         for axis, loop in self._loops.items():
             if loop in query.kept():
                 labels[loop.dimension] = along(np.array(loop.values, float), node.kept.index(axis), ndim)
@@ -484,18 +484,13 @@ class _Job:
                 found[names[0]] = (choices[0][0], *even)
         return found if len(found) == 2 and any(own >= len(node.kept) for own, _, _ in found.values()) else {}
 
-    def _aggregate(self, x: Expression, masks: list[Expression]) -> Expression:
+    def _aggregate(self, x: Expression, masks: list[Expression], pooling: Pooling) -> Expression:
         def masked(x: Expression) -> Expression:
             return reduce(lambda value, mask: call("if", mask, value, NULL), masks, x)
 
         function, options = self._node.function, self._node.options
-        match function, x:
-            case "max", Call(
-                arguments=[Call(function=">" | ">=" | "<" | "<=" as sign, arguments=[value, Number() as limit])]
-            ) if x.function == HOLDS:
-                # Some value passes if the extreme does, which the nodes find without a formula.
-                extreme = aggregates.aggregate("max" if ">" in sign else "min")(masked(value))
-                return call(HOLDS, call(sign, extreme, limit))
+        if len(self._node.arguments) == 1 and (found := shortcuts.quicker(function, x, masked, pooling)):
+            return found
         x = masked(logic.unless_missing(x) if function == "sum" else x)
         match function:
             case "sum":
