@@ -4,7 +4,8 @@
 
 It writes seeded datasets of so many million cells a variable into FOLDER, and ingests them at TRIXEL_URL, if they are
 not there yet. No cell may be fetched, and every answer is compared. Each line has seconds of processor time: to build
-the expression, in the whole client, in the nodes with those process ids, and in xarray.
+the expression, in the whole client, in the nodes with those process ids, and in xarray. Both sides first
+run it on a corner of the map, so that neither's compiler is timed.
 """
 
 import sys
@@ -22,6 +23,7 @@ import xarray as xr
 import trixel as tx
 
 MAP = ["lat", "lon"]
+CORNER = dict.fromkeys(MAP, slice(32))
 
 
 def made(cells: float) -> Iterator[tuple[str, xr.Dataset]]:
@@ -114,15 +116,19 @@ def main(folder: Path, millions: str, *others: str) -> None:
         dataset.to_netcdf(folder / f"{names[key]}.nc")
         store.ingest(names[key], dataset, create=True, timeless="time" not in dataset.dims)
     lazy = SimpleNamespace(**{key: store.without_reuse()[name] for key, name in names.items()})
+
+    def from_files() -> dict[str, xr.Dataset]:
+        return {key: xr.open_dataset(folder / f"{each}.nc") for key, each in names.items()}
+
     for name, case in CASES.items():
         if parts and not any(each in name for each in parts):
             continue
+        for datasets in vars(lazy), from_files():
+            case(SimpleNamespace(**{key: each.isel(CORNER) for key, each in datasets.items()})).compute()
         start, before = time.process_time(), in_nodes()
         expression, built = case(lazy), time.process_time()
         found, computed, nodes = expression.compute(), time.process_time(), in_nodes() - before
-        wanted = case(
-            SimpleNamespace(**{key: xr.open_dataset(folder / f"{each}.nc") for key, each in names.items()})
-        ).compute()
+        wanted = case(SimpleNamespace(**from_files())).compute()
         own = time.process_time() - computed
         # xarray adds float32 up as float32.
         is_same = np.allclose(found.reindex_like(wanted).transpose(*wanted.dims), wanted, 1e-3, 1e-2, equal_nan=True)
