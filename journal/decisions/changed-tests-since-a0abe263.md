@@ -64,3 +64,10 @@ An independent check read these changes, and ran nothing. No file of `known/` ch
 - `test_zarr_over_http.py` pins base tiles, which it had before. With long tiles its values were right, but one day's map took four chunks for one, since the chunks of a long bucket are cut in space.
 
 A second independent check found the first two as strict as before. Nobody else has judged the third.
+
+### The Python tests, restored
+
+- `test_analyses.py` compares `dims` and `coords` in order again, but for `lat`. `test_chains.py` compares the sizes of empty selections, and sorts only the expected latitudes.
+- `test_labels.py` and `test_picked_stamp.py` assert the shape of a picked time.
+- Each refusal that was dropped has a case in `test_as_in_xarray.py` or `test_members_and_leads.py`. Two of them failed, and the client was mended: a duration as a label of bare numbers, and groups less the means of another grid.
+- In `test_cells_as_rows.py`, a curvilinear grid's `cumsum` is refused at `compute()`, with the same message, since it is lazy now. Nobody else has judged these.

@@ -76,27 +76,49 @@ The chains of `testing/e2e/python/test_as_in_xarray.py` found the first two. `TR
 - Text picks one step, or a slice, by the finest time in the index. With cftime it is always a slice.
 - The comparison was with xarray without flox. flox fills empty groups by its own rules, which were not compared.
 
-## What still differs in silence
+## What fresh expressions found
 
-- The nodes have no infinities, so `np.log(x).mean()` skips zeros there, and not where numpy finishes.
+About 350 further expressions were compared with xarray, on standard, `noleap`, `360_day`, `all_leap` and Julian calendars, a curvilinear grid, a swath and a forecast.
+
+| kind | what happened | now |
+|---|---|---|
+| Infinities | `np.log(x).mean()` and `(a / b).max()` skipped them. | See below. |
+| `x % 0.1` and `x // 0.1` | A job's `x / y` may round up to a whole number, where numpy's remainder is exact. Half of all values with one decimal were wrong. | A constant divisor is split in two, so that the products are exact. |
+| `log1p`, `expm1`, `tanh` of tiny values | They lost digits by adding 1. | Two terms of the series, below 1e-5. |
+| `polyfit` through one value | It was NaN. | xarray's line of least norm. That costs two means beside the slope. |
+| `idxmax` of a series, `isel` by one lazy position, `.dt` of lazy dates, an infinite constant, keywords named `x` | Bare errors | Mended |
+| A swath's `time.dt.day` | Its groups' dimension was named `value`. | `day` |
+| A Dataset's `time_bnds` | A further dimension, which broke `to_dataarray`. | Dropped in memory |
+| Curvilinear grids | `xr.where`, `xr.corr` and `concat` raised. | DataArrays. Their rows and columns are numbered as if they were `lat` and `lon`, and whatever would select by those numbers is left to numpy. |
+
+For infinities there were three options. Carrying a sign of infinity beside every formula would keep all on the nodes, but needs a rule for each function and aggregate.
+A counter of steps that are not finite would be free, but is in every scanner. **The client writes a test instead** (`query/infinities.py`): where a step has a pole that is not masked later, the
+entry becomes the largest float. The result is then computed from cells, or refused. It costs one `max` of a condition in jobs that divide by a variable, which has not been timed, and nothing in others.
+
+## What still differs
+
 - Means that are stamped at their end go by their period in a job's own spellings, on purpose. After any other step they go by their stamp, as in xarray.
 - `sel(lon=slice(-30, 30))` on labels from 0 wraps, and a slice of latitudes may run against its axis. xarray gives a part, or nothing. After a step that no job spells, they are xarray's.
-- `resample(time="MS").mean("lon")` pools time too, as programs for 0.3.0 expect. xarray would not group at all.
+- `resample(time="MS").mean("lon")` pools time too, as programs for 0.3.0 expect. xarray would not group at all. It warns. To follow xarray, delete `groups.pooling_keys`, and drop the job's spelling there.
+- Narrow whole numbers do not wrap round, and `astype("f4")` does not round. Julian dates come back as the same dates of the standard calendar.
 - Datasets from before 0.4.0, saved results, and a swath whose first file lay in the east, do not know their labels of longitude.
-- Files, saves and `store.job(id)` have whole cycles, longitudes from -180 and standard dates.
+- Files, saves and `store.job(id)` have whole cycles, longitudes from -180, standard dates, and no infinities.
 
 ## What to do next
 
 The track's folders are `clients/python/src/trixel` (but for `ingest/`), `testing/e2e/python` and `docs/python*.md`.
 
-1. **Make the slowest expressions quick.** [The table](lazy-array.md#speed) lists them. Most wait on the nodes: running values, classes, and tables as nested `if`.
+1. **Make the slowest expressions quick.** [The table](lazy-array.md#speed) lists them, with their causes. Nearly all are now in the nodes.
 2. **Give jobs three things,** each of which removes a detour of the client's: a `lookup` in a table, for local arrays of any size; an `offset` join in steps of time, either way;
-   and running values that go backward, for `bfill` and `interpolate_na`. None is begun.
-3. **Give curvilinear grids a shape.** They are `Unshaped`, so `isel` and `mean(["y", "x"])` fetch cells. A `Placed` would need `y` and `x`, which no formula has.
-4. **Keep `xr.where(...).rolling(...)` on the nodes.** xarray's functions give its own class, whose `rolling` and `ffill` call numbagg. Those calls reach `Deferred.__array_ufunc__` by name.
-5. **Retire the job's own spelling for grids.** It remains for omitted limits and further saves. If a graph's selection remembered which ends were omitted, `labelled/spellings.py`,
+   and running values that go backward, for `bfill` and `interpolate_na`. None is begun. As mere spellings of nested `if` and of running values they would gain nothing, so each needs the scanners.
+   [The detours](../../docs/analyses.md#other-steps-and-tables) are open to any job.
+3. **Give swaths a shape.** `xr.where`, `xr.corr` and `xr.concat` of a swath raise a `TypeError`, and a model along a track fetches the track. Their number of rows is not known without listing granules.
+4. **Keep more of `xr.where(...)` on the nodes.** It gives xarray's own class. numbagg's sums, means and fills are caught by name. bottleneck's are not ufuncs, so they fetch cells.
+5. **Let a formula of coordinates stay one.** `(lat > 40) & (lon < 9)` on a curvilinear grid becomes a local array as soon as one step has no job's spelling, and then fetches cells.
+6. **Retire the job's own spelling for grids.** It remains for omitted limits and further saves. If a graph's selection remembered which ends were omitted, `labelled/spellings.py`,
    `dropped`, `lacking` and most of `as_in_xarray.py` could go, and there would be one rule for snapshots.
-6. Test the oldest xarray that `pyproject.toml` allows. Only 2026.9.0 has been run, with numbagg, and without flox or bottleneck.
+
+The 58 expressions pass from an installed wheel, with bottleneck and without Dask or numbagg, on xarray 2026.9.0 and on 2025.6.0. flox has not been tried.
 
 Extend the chains of `test_everyday_xarray.py` with each new operation before writing it. They run each chain on the nodes and again in numpy, and print one that can be run by hand.
 They draw no swaths, saved datasets or steps that are stamped at their end.
