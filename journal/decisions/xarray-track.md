@@ -99,7 +99,7 @@ entry becomes the largest float. The result is then computed from cells, or refu
 
 - Means that are stamped at their end go by their period in a job's own spellings, on purpose. After any other step they go by their stamp, as in xarray.
 - `sel(lon=slice(-30, 30))` on labels from 0 wraps, and a slice of latitudes may run against its axis. xarray gives a part, or nothing. After a step that no job spells, they are xarray's.
-- `resample(time="MS").mean("lon")` pools time too, as programs for 0.3.0 expect. xarray would not group at all. It warns. To follow xarray, delete `groups.pooling_keys`, and drop the job's spelling there.
+- `resample(time="MS").mean("lon")` pools time too, as programs for 0.3.0 expect. xarray would not group at all. That is its documented meaning. To follow xarray, delete `groups.pooling_keys`, and drop the job's spelling there.
 - Narrow whole numbers do not wrap round, and `astype("f4")` does not round. Julian dates come back as the same dates of the standard calendar.
 - Datasets from before 0.4.0, saved results, and a swath whose first file lay in the east, do not know their labels of longitude.
 - Files, saves and `store.job(id)` have whole cycles, longitudes from -180, standard dates, and no infinities.

@@ -237,12 +237,6 @@ def test_groups_less_the_means_of_another_grid_are_refused(store):
         (store["america"].pr.groupby("time.month") - store["globe"].pr.groupby("time.month").mean()).count().compute()
 
 
-def test_groups_that_pool_time_unasked_say_so(store, data):
-    with pytest.warns(UserWarning, match=r"Write mean\(dim=\['time', 'lon'\]\)"):
-        found = store["globe"].pr.groupby("time.month").mean("lon")
-    assert_same(found.compute(), data["globe"].pr.groupby("time.month").mean(["time", "lon"]))
-
-
 def test_a_sum_keeps_its_units(store):
     x = store["globe"].pr
     assert [each.sum().compute().units for each in (x, x.resample(time="MS"))] == ["mm", "mm"]

@@ -200,6 +200,7 @@ ON_NODES = [
     "xr.where(d.pr > 4, d.pr, 0).rolling(time=3, center=True).mean().max('time')",
     "xr.where(d.pr > 4, d.pr, np.nan).ffill('time').mean('time')",
     "d.pr.mean('time').idxmax('lat')",
+    "d.pr[1::3].mean('time') + d.pr[::2].max('time')",
     "d.pr.clip(-np.inf, 9).where(d.pr < np.inf).mean('time')",
     "(d.pr % 0.1).mean('time') + (d.pr // -0.1).mean('time') + (d.pr // 0.05).mean('time')",
     "(np.log1p(d.pr * 1e-12) + np.expm1(d.pr * 1e-12) + np.tanh(d.pr * 1e-12)).mean('time') * 1e12",
@@ -261,6 +262,14 @@ def test_levels_and_formulas_of_reductions_need_no_stage(on_nodes, data, monkeyp
         found, wanted = (eval(formula, {"d": each["noleap"]}) for each in (on_nodes, data))
         (job,) = found.explain()["on_nodes"]
         assert "with" not in job and len(job["compute"]) == 1
+        assert_same(found.compute(), wanted)
+
+
+def test_a_correlation_is_one_aggregate(on_nodes, data):
+    for dims in "time", ["lev", "lon"]:
+        found, wanted = (xr.corr(d.v[::2], d.v[::2] ** 2, dims) for d in (on_nodes["noleap"], data["noleap"]))
+        (job,) = tx.Array(found).explain()["on_nodes"]
+        assert "with" not in job and [each[:5] for each in job["compute"].values()] == ["corr("]
         assert_same(found.compute(), wanted)
 
 

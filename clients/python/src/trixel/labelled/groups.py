@@ -1,6 +1,5 @@
 """Reduces groups in one step, however many they are. xarray says which group each cell is in, unless that is lazy."""
 
-import warnings
 from collections.abc import Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -140,11 +139,7 @@ def pooling_keys(groups: Any, name: str, arguments: Sequence[Any], options: dict
     options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
     if (dim := options.get("dim")) is not None and dim is not ...:
         grouped = [each for grouping in of_xarray(groups) for each in grouping.codes.dims]
-        given = [dim] if isinstance(dim, str) else list(dim)
-        options["dim"] = list(dict.fromkeys([*grouped, *given]))
-        if {*grouped} - {*given}:
-            message = f"This pools {grouped[0]} in each group too. xarray would keep every step, and ignore the groups."
-            warnings.warn(f"{message} Write {name}(dim={options['dim']}), which both read alike.", stacklevel=3)
+        options["dim"] = list(dict.fromkeys([*grouped, *([dim] if isinstance(dim, str) else dim)]))
     return (), options
 
 

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from trixel.lazy import arithmetic, graph
+from trixel.lazy import arithmetic, graph, shortcuts
 from trixel.lazy.graph import Cellwise, Local, Node, Reduced, View
 from trixel.lazy.places import Placed
 from trixel.query.expression import Expression, Running, all_levels, number, walk
@@ -41,7 +41,8 @@ def fused(node: Node, placed: Callable[[Node], Placed]) -> Placed | None:
         if step not in formulas:
             assert isinstance(step, Cellwise)
             found = [own for each in step.arguments if (own := formula(each))]
-            formulas[step] = arithmetic.formula(step, found) if len(found) == len(step.arguments) else None
+            whole = arithmetic.formula(step, found) if len(found) == len(step.arguments) else None
+            formulas[step] = whole and (shortcuts.as_correlation(whole) or whole)
         return formulas[step]
 
     entry = formula(node)

@@ -14,6 +14,7 @@ from trixel.lazy.fusion import scan_of
 from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, View, Windowed
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import Placed, Source
+from trixel.query.expression import Aggregate
 from trixel.query.model import Query
 
 # Reduced values up to this many are finished here, which is quicker than a stage.
@@ -90,7 +91,7 @@ class Plan:
             self.views[node] = self.views.get(node) or lacking
             return
         is_job = isinstance(node, Reduced) or (isinstance(node, Cellwise | Scanned | Windowed) and not lacking)
-        if is_job and (_is_worth_a_job(node) or (node.size > _FEW_TO_SEND and self._lowering.fused(node))):
+        if is_job and (_is_worth_a_job(node) or self._is_worth_fusing(node)):
             try:
                 self.jobs[node] = self._placed(node)
                 return
@@ -100,6 +101,14 @@ class Plan:
             lacking = lacking or LackingError(node).operation
         for each in node.inputs:
             self._plan(each, lacking)
+
+    def _is_worth_fusing(self, node: Node) -> bool:
+        if node.size <= _FEW_TO_SEND and not (isinstance(node, Cellwise) and node.function is np.divide):
+            return False
+        if not (fused := self._lowering.fused(node)):
+            return False
+        # A correlation is one aggregate in place of three.
+        return node.size > _FEW_TO_SEND or isinstance(fused.query.entries["value"], Aggregate)
 
     def _placed(self, node: Node) -> Placed:
         if node in self._refused:

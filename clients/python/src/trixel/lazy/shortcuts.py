@@ -1,6 +1,7 @@
 """Aggregates of a formula that a job has a quicker way to: one without the formula, or without its stage."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from trixel.query.aggregates import aggregate
 from trixel.query.expression import HOLDS, NULL, Aggregate, Call, Expression, Level, Number, all_levels, call
@@ -18,14 +19,17 @@ def quicker(
             function=test,
         ) if test == HOLDS:
             return call(HOLDS, call(sign, aggregate("max" if ">" in sign else "min")(masked(value)), limit))
+        case "max", Call(function="missing", arguments=[value]) if not pooling.dimensions:
+            # A mean or a sum beside it has that count already.
+            return call(HOLDS, call("<", *(aggregate("count")(masked(each)) for each in (value, Number(1)))))
         case "sum", Call(function="not", arguments=[Call(function="missing", arguments=[value])]):
             return aggregate("count")(masked(value))
         case "mean", Call(function="*", arguments=[one, other]):
             a, b = (_less_its_mean(each, masked, pooling) for each in (one, other))
             if a and a == b:
                 return aggregate("var")(masked(a))
-            if a and b and _have_the_same_gaps(a, b):
-                return aggregate("cov")(masked(a), masked(b))
+            if a and b and (pair := _unless_either_is_missing(masked(a), masked(b))):
+                return aggregate("cov")(*pair)
     return None
 
 
@@ -47,10 +51,31 @@ def _is_itself(pick: Expression, level: Level | None) -> bool:
     return level is not None and pick in (level, call("+", level, Number(0)))
 
 
-def _have_the_same_gaps(a: Expression, b: Expression) -> bool:
-    """As `xr.cov` and `xr.corr` see to."""
+def _unless_either_is_missing(a: Expression, b: Expression) -> tuple[Expression, Expression] | None:
+    """If each is masked where the other is missing, as `xr.cov` sees to, the two without that. A pair needs no mask."""
     match a, b:
         case Call(function="if", arguments=[test, x, _]), Call(function="if", arguments=[_, y, _]):
-            present = [call("not", call("missing", each)) for each in (x, y)]
-            return test == call("and", *present) and (a, b) == (call("if", test, x, NULL), call("if", test, y, NULL))
-    return False
+            if (a, b) != (call("if", test, x, NULL), call("if", test, y, NULL)):
+                return None
+            if test == call("and", *(call("not", call("missing", each)) for each in (x, y))):
+                return x, y
+            if pair := _unless_either_is_missing(x, y):
+                return call("if", test, pair[0], NULL), call("if", test, pair[1], NULL)
+    return None
+
+
+def as_correlation(x: Expression) -> Expression | None:
+    match x:
+        case Call(
+            function="/",
+            arguments=[
+                Aggregate(function="cov") as cov,
+                Call(function="*", arguments=[Aggregate(function="std") as a, Aggregate(function="std") as b]),
+            ],
+        ):
+            if (
+                _unless_either_is_missing(*a.arguments, *b.arguments) == cov.arguments
+                and a.pooled == b.pooled == cov.pooled
+            ):
+                return replace(cov, function="corr")
+    return None

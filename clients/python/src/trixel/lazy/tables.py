@@ -14,6 +14,7 @@ from trixel.query.expression import NULL, Expression, Number, Text, call, number
 
 # A job may have 4,000 different steps, and each choice takes up to four.
 _MAX_CHOICES = 900
+_FEW_CHOICES = 12
 
 
 class TooLargeError(Exception):
@@ -140,11 +141,25 @@ def _of_one_axis(values: Values, fields: Sequence[Field]) -> Expression | None:
         if found := next(fitted, None):
             return found
     field, edges, picks = _fewest_runs(values, fields)
+    if len(picks) > _FEW_CHOICES and (phases := [each for own in fields if (each := _phase(own, values))]):
+        field, edges, picks = _fewest_runs(values, phases)
     if len(picks) > _MAX_CHOICES:
         raise TooLargeError
     if sorted(picks.tolist()) == [0, 1]:
         return call("<" if picks[0] else ">", field, Number(float(edges[0])))
     return _search(field, edges, [number(each) for each in picks.tolist()])
+
+
+def _phase(field: Field, values: Values) -> Field | None:
+    """If the values repeat along even whole numbers, as for every seventh step, the place within a repeat."""
+    rises = np.diff(field.values)
+    if (field.values % 1).any() or not rises[0] or (rises != rises[0]).any():
+        return None
+    for length in np.flatnonzero(values[1 : len(values) // 3] == values[0])[:_MAX_CHOICES] + 1:
+        if np.array_equal(values[length:], values[:-length], equal_nan=True):
+            period = float(abs(rises[0]) * length)
+            return Field(call("mod", field.formula, Number(period)), field.values % period)
+    return None
 
 
 def _runs(field: Field, values: Values) -> tuple[Values, Values] | None:
