@@ -141,7 +141,7 @@ def _of_one_axis(values: Values, fields: Sequence[Field]) -> Expression | None:
         if found := next(fitted, None):
             return found
     field, edges, picks = _fewest_runs(values, fields)
-    if len(picks) > _FEW_CHOICES and (phases := [each for own in fields if (each := _phase(own, values))]):
+    if len(picks) > _FEW_CHOICES and (phases := [phase for each in fields if (phase := _phase(each, values))]):
         field, edges, picks = _fewest_runs(values, phases)
     if len(picks) > _MAX_CHOICES:
         raise TooLargeError
