@@ -29,6 +29,7 @@ from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.labelled import groups, in_xarray, rows, running, sources, spellings
 from trixel.labelled.in_xarray import loaded, mapped
 from trixel.labelled.spellings import Spelling
+from trixel.lazy import graph
 from trixel.query import joining
 from trixel.query.frames import MAP, Cells, Space, Stored
 from trixel.query.infinities import InfinityError
@@ -144,7 +145,7 @@ def _step(
     if any(isinstance(each, GroupBy) or each._query.pooling for each in unshaped):
         raise refusal or bad_job(f"The nodes cannot compute {name} of these groups. Reduce them first.")
     try:
-        with running.named(name):
+        with graph.named(name):
             plain_arguments, plain_options = mapped(partial(_unspelled, name, rows.OneSnapshot()), [arguments, options])
             plain = in_xarray.taken(name, take, plain_arguments, plain_options, job)
     except (Refused, *in_xarray.ERRORS) as error:
@@ -332,7 +333,7 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
 
     @property
     def values(self) -> Any:
-        with running.named("values"):
+        with graph.named("values"):
             return self.variable.values
 
     @values.setter
@@ -486,7 +487,7 @@ class GroupBy(_Operators):
         try:
             if job is not None:
                 arguments, options = groups.pooling_keys(self._grouped, name, arguments, options)
-            with running.named(self._operation(name)):
+            with graph.named(self._operation(name)):
                 plain = in_xarray.reduced(_bare(self._values), self._grouped, self._plain, name, arguments, options)
         except in_xarray.ERRORS as error:
             if job is None:

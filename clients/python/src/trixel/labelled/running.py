@@ -1,7 +1,6 @@
 """The ways to run values that have a graph, and no spelling of a job's own."""
 
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
@@ -25,15 +24,6 @@ from trixel.query.compiler import named_entries
 from trixel.query.expression import NULL, Expression, Level, Number, Text, call, rewrite
 from trixel.query.frames import CYCLES, Classes, Reduction, public_name
 from trixel.query.model import Query
-
-
-@contextmanager
-def named(operation: str) -> Iterator[None]:
-    token = graph.operation.set(graph.operation.get() or operation)
-    try:
-        yield
-    finally:
-        graph.operation.reset(token)
 
 
 def computed(plain: Any, max_bytes: int) -> Any:

@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypeAlias
@@ -33,6 +34,15 @@ SCANS: dict[str, tuple[Callable[..., Any], float]] = {
 
 # What the user called, by which a refusal names the step that the nodes lack.
 operation: ContextVar[str | None] = ContextVar("operation", default=None)
+
+
+@contextmanager
+def named(name: str | None) -> Iterator[None]:
+    token = operation.set(operation.get() or name)
+    try:
+        yield
+    finally:
+        operation.reset(token)
 
 
 @dataclass(frozen=True, eq=False)

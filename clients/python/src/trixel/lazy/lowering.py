@@ -126,7 +126,8 @@ class Lowering:
                 is_affordable = length <= _SHORT_AXIS or (self._is_last_resort and length * scan.size <= _MAX_VISITS)
                 if not is_affordable or scan.restarts or scan.function == "cumprod":
                     raise LackingError(scan) from None
-                staged[scan] = rewrites.over_earlier_places(scan)
+                with graph.named(scan.operation):
+                    staged[scan] = rewrites.over_earlier_places(scan)
             except _LargeTableError as error:
                 origin = next(each for each in graph.walk(node) if isinstance(each, Source))
                 parts = (
