@@ -601,7 +601,8 @@ final class TileInputLoader {
                 || !(dataset.schema().geometry() instanceof RectilinearGrid)) {
             return false;
         }
-        List<Tile> sources = HaloExchange.sourceLeaves(dataset, batch, home, reach, site.get().map())
+        List<Tile> sources = HaloExchange.sourceLeaves(
+                        dataset, batch, home, reach, site.get().map())
                 .limit(MAX_NEIGHBOURS_IN_PLACE + 1)
                 .toList();
         return sources.size() <= MAX_NEIGHBOURS_IN_PLACE
