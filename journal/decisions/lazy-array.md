@@ -62,51 +62,75 @@ xclim's heat waves, TX90p, SPI, growing degree days, dry days and Rx5day give th
 
 ## Speed
 
-**The target is missed.** Each expression was to be as quick as xarray from files, and their median three times as quick. The median is 0.17 times, and 3 of 34 are as quick.
-The client is not the cause. Building an expression took at most 0.09 s on ten years of days, and a mean by day of the year 0.01 s, where the prototype took 1.2 s on three.
+**The target is missed.** Each expression was to be as quick as xarray from files, and their median three times as quick. The median is 0.68 times, and 11 of 34 are as quick.
 
-These are processor seconds from one run each of `testing/bench/python/everyday.py`, at 50 million cells and not the target's 200. One node had 2 processors and long tiles,
-and no reuse. xarray read uncompressed float32 from the page cache. The machine's load was 25 to 60 on 32 cores, and the node's figures include its JIT. So take only the order from them.
+These are processor seconds from one run each of `testing/bench/python/everyday.py`, at 200 million cells, with the changes to the scanners of the same release. One node had 4 processors, no reuse and no trained cache.
+xarray read uncompressed float32 from the page cache, with numbagg. Both first ran on a corner of the map. The machine's load was about 55 on 32 cores, so a figure may be off by half.
+An earlier median of 0.17 was at 50 million cells, with both sides' compilers timed, and cannot be compared with this.
 
 | expression | client | node | xarray | xarray's time over ours |
 |---|---|---|---|---|
-| gradient | 0.23 | 19.3 | 0.27 | 0.01 |
-| integral | 0.12 | 12.0 | 0.31 | 0.03 |
-| diff | 0.07 | 9.2 | 0.42 | 0.05 |
-| no skipping | 0.25 | 2.4 | 0.15 | 0.06 |
-| five days | 0.20 | 16.1 | 0.95 | 0.06 |
-| lagged correlation | 0.35 | 34.2 | 2.44 | 0.07 |
-| any | 0.04 | 2.0 | 0.15 | 0.07 |
-| eddies | 0.05 | 4.5 | 0.35 | 0.08 |
-| coarsen | 0.08 | 6.0 | 0.47 | 0.08 |
-| day of the maximum | 0.09 | 8.1 | 0.71 | 0.09 |
-| static mask | 0.04 | 2.1 | 0.25 | 0.12 |
-| model less obs | 0.04 | 3.2 | 0.39 | 0.12 |
-| water years | 0.06 | 1.6 | 0.21 | 0.13 |
-| summer days | 0.04 | 0.9 | 0.13 | 0.13 |
-| anomaly | 0.11 | 4.7 | 0.68 | 0.14 |
-| zones | 0.12 | 5.2 | 0.87 | 0.16 |
-| thirty days | 0.39 | 16.3 | 2.80 | 0.17 |
-| less the mean | 0.05 | 4.8 | 0.86 | 0.18 |
-| degree days | 0.05 | 1.4 | 0.29 | 0.20 |
-| days of the year | 0.46 | 4.4 | 0.96 | 0.20 |
-| quantiles | 0.75 | 103.4 | 23.52 | 0.23 |
-| xr.where | 0.03 | 2.0 | 0.50 | 0.25 |
-| month ends | 0.19 | 1.6 | 0.46 | 0.25 |
-| trend | 0.08 | 5.6 | 1.54 | 0.27 |
-| correlation with an index | 0.32 | 16.5 | 4.78 | 0.28 |
-| map of years | 0.11 | 1.8 | 0.58 | 0.31 |
-| seasons | 0.05 | 1.3 | 0.42 | 0.32 |
-| weighted | 0.04 | 1.1 | 0.42 | 0.37 |
-| dry spell | 0.07 | 7.7 | 3.48 | 0.45 |
-| by a level's label | 0.02 | 0.9 | 0.55 | 0.59 |
-| time mean | 0.03 | 1.8 | 1.66 | 0.93 |
-| between levels | 0.05 | 0.6 | 0.68 | 1.06 |
-| bins | 0.08 | 5.4 | 29.33 | 5.32 |
-| stations | 0.03 | 0.4 | 3.00 | 6.98 |
+| gradient | 0.15 | 22.07 | 1.00 | 0.05 |
+| eddies | 0.16 | 18.81 | 1.43 | 0.08 |
+| no skipping | 0.37 | 3.09 | 0.30 | 0.09 |
+| integral | 0.11 | 6.12 | 0.88 | 0.14 |
+| any | 0.02 | 1.09 | 0.22 | 0.20 |
+| by a level's label | 0.04 | 4.37 | 0.91 | 0.21 |
+| days of the year | 1.19 | 15.74 | 4.00 | 0.24 |
+| thirty days | 0.29 | 10.97 | 3.76 | 0.33 |
+| weighted | 0.03 | 3.41 | 1.13 | 0.33 |
+| quantiles | 0.33 | 43.68 | 14.90 | 0.34 |
+| summer days | 0.06 | 0.42 | 0.18 | 0.38 |
+| water years | 0.07 | 1.18 | 0.47 | 0.38 |
+| coarsen | 0.09 | 3.11 | 1.26 | 0.39 |
+| zones | 0.10 | 5.21 | 2.91 | 0.55 |
+| diff | 0.07 | 3.36 | 1.95 | 0.57 |
+| degree days | 0.08 | 1.36 | 0.85 | 0.59 |
+| anomaly | 0.10 | 2.89 | 1.93 | 0.64 |
+| static mask | 0.05 | 0.91 | 0.70 | 0.72 |
+| model less obs | 0.05 | 1.33 | 1.20 | 0.87 |
+| less the mean | 0.02 | 2.29 | 2.06 | 0.89 |
+| map of years | 0.10 | 1.04 | 1.03 | 0.90 |
+| correlation with an index | 0.12 | 10.25 | 9.80 | 0.95 |
+| month ends | 0.35 | 1.99 | 2.25 | 0.96 |
+| five days | 0.09 | 3.65 | 3.83 | 1.02 |
+| day of the maximum | 0.04 | 1.35 | 1.43 | 1.03 |
+| lagged correlation | 0.18 | 8.90 | 10.68 | 1.18 |
+| between levels | 0.08 | 1.84 | 2.41 | 1.26 |
+| seasons | 0.06 | 0.55 | 0.85 | 1.41 |
+| time mean | 0.05 | 0.79 | 1.24 | 1.47 |
+| xr.where | 0.04 | 1.21 | 1.93 | 1.55 |
+| trend | 0.07 | 3.00 | 6.01 | 1.96 |
+| dry spell | 0.05 | 2.31 | 13.07 | 5.54 |
+| stations | 0.04 | 0.19 | 2.17 | 9.50 |
+| bins | 0.05 | 7.08 | 113.58 | 15.93 |
 
-- A plain mean takes the node 35 ns a cell, and xarray's own simplest take 3 to 10. So the scan itself must be several times quicker before any spelling can meet the target.
-- Offset joins and running values cost 150 to 400 ns a cell. Three quantiles cost 2,000.
-- The 31-day mean first took 240 s, as two `window` joins. As 31 running values it takes 16 s. Windows that skip gaps, or have over 61 steps, still use the joins.
-- The client could still save passes: `xr.corr` makes a stage of its means, `idxmax` one of its gaps, and `skipna=False` adds an aggregate.
-- The client's memory was not measured. It holds labels and reduced values only.
+Over six of them, the client's peak memory was 216 MB at 4 million cells, and 232 MB at 200 million. It grows with the result, and not with the cells.
+
+### What each change gained
+
+Processor seconds on the node, at 200 million cells, before the scanners changed. Each is one run or the second of two. Those marked "apart" were not run in turn, and the load differed.
+
+| change | expression | before | after |
+|---|---|---|---|
+| A reduction of up to 24 levels is written out, and is no stage (`rewrites.with_levels_unrolled`) | integral, apart | 39 | 4.0 |
+| An exchanged halo is read in place, where the node holds all the neighbours | gradient, apart | 154 | 15 |
+| `idxmax` does not fill empty series first | day of the maximum | 5.3 | 1.1 |
+| `any(x > c)` is `max(x) > c` (`shortcuts.py`) | any | 1.3 | 0.5 |
+| A mean of products of deviations is `cov`, with no stage | lagged correlation | 20 | 13 |
+| The same | correlation with an index | 10.7 | 10.8 |
+| A formula of reductions is one entry (`fusion.py`) | no skipping | 4.1 | 3.2 |
+| A gap is found by two counts | no skipping, apart | 3.2 | 2.7 |
+
+`xr.corr` as the one aggregate `corr`, and a stride as a remainder, were not timed alone. The second is for size: every other step of ten years was too large a table.
+
+### What is left
+
+| cause | evidence | expressions |
+|---|---|---|
+| A global grid of one degree has about 30 cells in a tile | Its plain mean takes 3 to 5 s, and that of the quarter-degree grid 0.3 to 0.8. | gradient, eddies, integral, weighted, by a level's label |
+| Many groups | 300 ns for each by month, and 900 by day of the year. Half of the latter goes to writing, sending and merging exact partials. | no skipping, days of the year, month ends, coarsen |
+| A stage by step | About 200 ns a value | eddies, coarsen |
+| An exchange cuts and hashes every layer, read or not | Two thirds of a job with one offset. Sites of more than two nodes still pay it for most tiles. | gradient |
+| A lag is a chain of running values | 2.4 s for one, and 11 for thirty. Window joins have since become quicker, so `windows.py` may now choose wrongly. | diff, five days, thirty days |
+| Pairs with a stage or a running value | 45 to 50 ns a cell, where `slope` takes 15 | both correlations |
