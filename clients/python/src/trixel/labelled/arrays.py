@@ -29,8 +29,10 @@ from trixel.jobs import MAX_BYTES, Job, Submission
 from trixel.labelled import groups, in_xarray, rows, running, sources, spellings
 from trixel.labelled.in_xarray import loaded, mapped
 from trixel.labelled.spellings import Spelling
+from trixel.lazy import graph
 from trixel.query import joining
 from trixel.query.frames import MAP, Cells, Space, Stored
+from trixel.query.infinities import InfinityError
 from trixel.query.model import Query
 
 _BINARY = "add sub mul truediv floordiv pow mod and or xor".split()
@@ -143,7 +145,7 @@ def _step(
     if any(isinstance(each, GroupBy) or each._query.pooling for each in unshaped):
         raise refusal or bad_job(f"The nodes cannot compute {name} of these groups. Reduce them first.")
     try:
-        with running.named(name):
+        with graph.named(name):
             plain_arguments, plain_options = mapped(partial(_unspelled, name, rows.OneSnapshot()), [arguments, options])
             plain = in_xarray.taken(name, take, plain_arguments, plain_options, job)
     except (Refused, *in_xarray.ERRORS) as error:
@@ -157,7 +159,7 @@ def _step(
         # Anything but a reduction needs a lazy key's values.
         again = cache(lambda: take(values, *mapped(loaded, keys), **mapped(loaded, plain_options)))
         own = arguments[0] if isinstance(arguments[0], _Shaped) else values
-        return GroupBy(plain, job, own, again if isinstance(plain, groups.Grouping) else None)
+        return GroupBy(plain, job, own, again if isinstance(plain, groups.LazyGroups) else None)
     if spellings.pairs_levels_otherwise(job, plain):
         return _of_job(job, operands)
     result = _shaped(plain, job)
@@ -169,7 +171,7 @@ def _step(
 
 
 def _method(name: str) -> Callable[..., Any]:
-    def method(self: Any, *arguments: Any, **options: Any) -> Any:
+    def method(self: Any, /, *arguments: Any, **options: Any) -> Any:
         if name in ("where", "assign"):
             if name == "assign" and len(options) > 1 and any(map(callable, options.values())):
                 first, *others = options.items()
@@ -184,7 +186,7 @@ def _method(name: str) -> Callable[..., Any]:
         if name == "agg":
             options = {key: partial(_entry, each) if callable(each) else each for key, each in options.items()}
 
-        def selected(job: Any, indexers: Any = None, **labels: Any) -> Any:
+        def selected(job: Any, /, indexers: Any = None, **labels: Any) -> Any:
             return job.sel(spellings.for_rising_axes(self, {**(indexers or {}), **labels}))
 
         on_job = selected if name == "sel" and isinstance(self, _Shaped) else None
@@ -197,7 +199,7 @@ def _is_of_swath(x: Any) -> bool:
     return isinstance(x, Unshaped) and spellings.is_of_stored_cells(x._job) and x._job._query.shape.is_swath
 
 
-def _called(name: str, x: Any, *arguments: Any, **options: Any) -> Any:
+def _called(name: str, x: Any, /, *arguments: Any, **options: Any) -> Any:
     return getattr(x, name)(*arguments, **options)
 
 
@@ -277,9 +279,10 @@ class _Shaped(_Values):
     def compute(self, *, max_bytes: int = MAX_BYTES, **_: Any) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
         plain = _bare(self)
-        if (job := self._reduction()) is None or not (sources.nodes_in(plain) or spellings.reads_variables(job)):
-            return running.computed(plain, max_bytes)
-        return spellings.finished(job.compute(max_bytes=max_bytes), plain, self._spelling)
+        if (job := self._reduction()) is not None and (sources.nodes_in(plain) or spellings.reads_variables(job)):
+            with suppress(InfinityError):
+                return spellings.finished(job.compute(max_bytes=max_bytes), plain, self._spelling)
+        return running.computed(plain, max_bytes)
 
     def explain(self) -> dict[str, Any]:
         """Estimates the jobs' tiles, cells and bytes without running them, and says which part runs where."""
@@ -330,7 +333,7 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
 
     @property
     def values(self) -> Any:
-        with running.named("values"):
+        with graph.named("values"):
             return self.variable.values
 
     @values.setter
@@ -339,7 +342,9 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
 
     @property
     def dt(self) -> Any:  # type: ignore[override]
-        return _TimeFields(_bare(self).dt, job.dt if (job := _job(self)) is not None and job._is_time() else None)
+        # xarray looks at the dates of other calendars themselves.
+        plain = (loaded(_bare(self)) if self.dtype == object else _bare(self)).dt
+        return _TimeFields(plain, job.dt if (job := _job(self)) is not None and job._is_time() else None)
 
 
 class Dataset(_Shaped, xr.Dataset):
@@ -354,9 +359,12 @@ class _TimeFields:
 
     def __getattr__(self, name: str) -> Any:
         job = getattr(self._job, name, None)
-        return (
-            UnshapedArray(job) if self._plain is None and job is not None else _shaped(getattr(self._plain, name), job)
-        )
+        if not isinstance(self._plain, Unshaped):
+            return _shaped(getattr(self._plain, name), job)
+        if job is None:
+            return getattr(self._plain._fetched(f"dt.{name}").dt, name)
+        (entry,) = job._query.entries.values()
+        return UnshapedArray(job._with(replace(job._query, entries={name: entry})))
 
 
 class Unshaped(_Values):
@@ -393,7 +401,7 @@ class Unshaped(_Values):
         if name.startswith("_") or name in ("variable", "data", "encoding"):
             raise AttributeError(name)
         if name == "dt":
-            return _TimeFields(None, self._job.dt)
+            return _TimeFields(self, self._job.dt)
         if name == "data_vars":
             return {key: _of_job(each, ()) for key, each in self._job.data_vars.items()}
         is_own = hasattr(type(self._job), name) or (kind is xr.Dataset and name in self._job)
@@ -424,7 +432,9 @@ class UnshapedArray(Unshaped):
     __slots__ = ()
 
     def __getitem__(self, key: Any) -> Any:
-        return self._fetched("[]")[key]
+        snapshot = rows.OneSnapshot()
+        values, key = mapped(partial(_unspelled, "[]", snapshot), [self, key])
+        return values[key]
 
 
 class UnshapedDataset(Unshaped):
@@ -466,7 +476,7 @@ class GroupBy(_Operators):
             raise in_xarray.refusal_like(AttributeError)("BAD_JOB", message)
         return partial(_method(name), self) if callable(found := getattr(self._plain(), name)) else found
 
-    def _reduced(self, name: str, *arguments: Any, **options: Any) -> Any:
+    def _reduced(self, name: str, /, *arguments: Any, **options: Any) -> Any:
         if "weights" in options:
             return _method(name)(self, *arguments, **options)
         job = refusal = None
@@ -477,7 +487,7 @@ class GroupBy(_Operators):
         try:
             if job is not None:
                 arguments, options = groups.pooling_keys(self._grouped, name, arguments, options)
-            with running.named(self._operation(name)):
+            with graph.named(self._operation(name)):
                 plain = in_xarray.reduced(_bare(self._values), self._grouped, self._plain, name, arguments, options)
         except in_xarray.ERRORS as error:
             if job is None:
@@ -487,7 +497,7 @@ class GroupBy(_Operators):
 
     def _operation(self, reduction: str) -> str:
         kind = type(self._grouped).__name__.removeprefix("DataArray").removeprefix("Dataset")
-        return f"{kind.lower().replace('grouping', 'groupby')}(...).{reduction}"
+        return f"{kind.lower().replace('lazygroups', 'groupby')}(...).{reduction}"
 
     def __iter__(self) -> Iterator[Any]:
         return map(_shaped, self._plain())

@@ -1,7 +1,6 @@
 """The ways to run values that have a graph, and no spelling of a job's own."""
 
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
@@ -19,21 +18,12 @@ from trixel.lazy import evaluation, graph, plans, tables
 from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, View
 from trixel.lazy.lowering import LackingError, Lowering
-from trixel.lazy.places import GRID, Placed, used, wrapped
+from trixel.lazy.places import CURVED, GRID, Placed, used, wrapped
 from trixel.query.area import MICRO
 from trixel.query.compiler import named_entries
 from trixel.query.expression import NULL, Expression, Level, Number, Text, call, rewrite
 from trixel.query.frames import CYCLES, Classes, Reduction, public_name
 from trixel.query.model import Query
-
-
-@contextmanager
-def named(operation: str) -> Iterator[None]:
-    token = graph.operation.set(graph.operation.get() or operation)
-    try:
-        yield
-    finally:
-        graph.operation.reset(token)
 
 
 def computed(plain: Any, max_bytes: int) -> Any:
@@ -133,6 +123,8 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
             years = [times.date_of(int(each), frame.shape.calendar).year for each in used(labels)]
             frame, classes[dim] = replace(frame, time=None), Classes(dim, Text("year"), "values", tuple(years))
             is_same = np.array_equal(array[dim].values, years)
+        elif name in CURVED and placed.is_curved:
+            is_same = dim == CURVED[name] and np.array_equal(labels.ravel(), placed.domain[name])
         elif name in placed.domain:
             own = array[dim].values
             is_same = dim == name and labels.size == len(placed.domain[name])

@@ -8,6 +8,7 @@ import xarray as xr
 
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.lazy.duck import Deferred
+from trixel.lazy.places import CURVED
 from trixel.query.expression import walk
 from trixel.query.frames import CYCLES, MAP, Cells, Stored, Variable
 
@@ -38,6 +39,11 @@ def _values(x: Any) -> list[Any]:
     ]
 
 
+def dimensions_of(job: Lazy[Any]) -> set[str]:
+    """By xarray's names."""
+    return {CURVED.get(name, name) if job._query.shape.is_curvilinear else name for name in job.dims}
+
+
 def fits(job: Any, plain: xr.DataArray | xr.Dataset) -> bool:
     """Whether a job's values are of the same kind. Its times are numbers, for one."""
     if not isinstance(job, QueryDataset if isinstance(plain, xr.Dataset) else QueryArray):
@@ -45,7 +51,7 @@ def fits(job: Any, plain: xr.DataArray | xr.Dataset) -> bool:
     if not all(isinstance(name, str) for name in job._query.entries):
         return False
     kinds = {each.dtype.kind for each in (plain.data_vars.values() if isinstance(plain, xr.Dataset) else [plain])}
-    return {*job.dims} == {*plain.dims} and (kinds <= {*"biuf"} or job._is_time())
+    return dimensions_of(job) == {*plain.dims} and (kinds <= {*"biuf"} or job._is_time())
 
 
 def pairs_levels_otherwise(job: Any, plain: Any) -> bool:
@@ -77,7 +83,10 @@ def for_rising_axes(x: Any, labels: Mapping[str, Any]) -> dict[str, Any]:
 
 def finished(result: Any, plain: Any, spelling: Spelling) -> Any:
     """A job's result with the further coordinates and the types that xarray's has, and attributes that the user set."""
-    result = result.drop_vars([name for name in ("time", *MAP) if name in result.coords and name not in plain.coords])
+    bounds = [each.attrs.pop("bounds", each.encoding.pop("bounds", None)) for each in result.coords.variables.values()]
+    result = result.drop_vars(
+        [name for name in ("time", *MAP, *bounds) if name in result.coords and name not in plain.coords]
+    )
     for name, each in plain.coords.items():
         if name not in result.coords and all(dim in result.indexes and dim in plain.indexes for dim in each.dims):
             own = xr.DataArray(each.variable, {dim: plain.indexes[dim] for dim in each.dims})

@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypeAlias
@@ -33,6 +34,15 @@ SCANS: dict[str, tuple[Callable[..., Any], float]] = {
 
 # What the user called, by which a refusal names the step that the nodes lack.
 operation: ContextVar[str | None] = ContextVar("operation", default=None)
+
+
+@contextmanager
+def named(name: str | None) -> Iterator[None]:
+    token = operation.set(operation.get() or name)
+    try:
+        yield
+    finally:
+        operation.reset(token)
 
 
 @dataclass(frozen=True, eq=False)
@@ -116,6 +126,7 @@ class Reduced(Step):
     """Pools some axes, on which alone the keys depend. Its own are the others, and then one for each key.
 
     It skips NaN in any argument. `function` is a job's aggregate, and `options` are numpy's.
+    With the option `empty`, the position of an extreme among no values is 0, and no error.
     """
 
     function: str
@@ -141,7 +152,12 @@ class Opaque(Step):
 
 def local(values: Any) -> Local:
     values = np.asarray(values)
-    compact = values[tuple(slice(None if stride else 1) for stride in values.strides)]
+    compact = values[(*(slice(None if stride else 1) for stride in values.strides), ...)]
+    for axis in varying(compact) if compact.size and compact.dtype.kind in "biuf" else ():
+        # xarray writes some masks out in full.
+        first = compact.take([0], axis)
+        if (compact.take([-1], axis) == first).all() and (compact == first).all():
+            compact = first
     # A copy, since the user may go on to change theirs.
     return Local(values.shape, values.dtype, np.array(compact))
 
@@ -200,6 +216,12 @@ def _taken(node: Node, index: Index, shape: Shape, taken: Callable[[Node], Node]
         case View():
             own = tuple(gathered(each, index, len(shape), UNUSED) for each in node.index)
             return _narrowed(replace(node, shape=shape, index=own))
+        case Cellwise(function=np.where, arguments=[Local() as test, value, other]) if (
+            value.dtype == other.dtype == node.dtype
+            and len(used := np.unique(gathered(test.values, index, len(shape)))) == 1
+        ):
+            # All these places lie in one part of a concatenation, so the others need not be computed.
+            return taken(value if used[0] else other)
         case Cellwise():
             return replace(node, shape=shape, arguments=tuple(map(taken, node.arguments)))
         case Scanned() if len(axes := varying(index[node.axis])) == 1:
