@@ -35,6 +35,17 @@ So a warm tile's bytes cost at least 0.2 ms, and a cold tile's 0.27 ms where the
 | What a job's scans have in common is worked out once at a node. | Within the noise: 760 ms for 780 on virtual threads, and 486 for 452 on sockets. |
 | Ranges of up to 2 MiB. No streams or clocks in choosing the next tiles. Hand-written hashes of tiles. A rectangle's runs share its extent. | Not measured apart. The last three were about 6% of the real machines' samples outside the scan. |
 
+All together, the old and the new build ran twice in turn on the one node, warm, with the same answers:
+
+| ms of processor for each job | before | after |
+|---|---|---|
+| The main job: virtual threads, which also merge and send; scans | 951, 990; 2,238, 2,351 | 684, 587; 2,203, 2,013 |
+| A series of 20 days, four at once: both together | 35, 32 | 39, 32 |
+| A regional map, likewise | 35, 31 | 34, 33 |
+
+That is 0.9 to 1.1 ms a tile outside the scan, from 1.5. On the four nodes a call with its two tiles and its merging still takes about 7 ms at both ends, under that load and with the compilers still at work.
+With 15 places of each segment of one node overwritten, and all jobs reading directly, the four nodes gave the same bits, and that node put its damaged pieces in doubt.
+
 ### Who bypasses the cache
 
 A direct read costs about what a hit does, so for the processor caching pays only after some twenty hits. For the disk it pays at the first, and one disk cannot feed many cores.
