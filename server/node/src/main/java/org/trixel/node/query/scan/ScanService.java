@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -36,7 +37,6 @@ import org.trixel.compute.task.TooManyGroups;
 import org.trixel.disk.DiskWaits;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
-import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -99,6 +99,10 @@ public final class ScanService {
     /** Quick tiles share a turn on a core of about this long, since each turn wakes two threads, whose caches are cold. */
     private static final long NANOS_A_TURN = 2_000_000;
 
+    /** Nobody waits for one tile of a large job. Among many nodes a call has about two, which then take one turn. */
+    private static final long NANOS_A_LONG_TURN = 16_000_000;
+
+    private static final int TILES_OF_A_FIRST_LONG_TURN = 2;
     private static final int MAX_TILES_A_TURN = 16;
 
     /** The tiles of a turn are all in memory together. */
@@ -132,6 +136,10 @@ public final class ScanService {
     private final DiskTurns diskTurns;
     private final AtomicInteger underWay = new AtomicInteger();
     private final RecentDiskReads recentDiskReads = new RecentDiskReads();
+
+    /** An entry lasts as long as its plan. */
+    private final Map<JobPlan, ScanTraits> traitsByPlan =
+            new MapMaker().weakKeys().makeMap();
 
     public ScanService(
             PeerNetwork network,
@@ -184,6 +192,18 @@ public final class ScanService {
         }
     }
 
+    /** Not under the map's lock, since it may search the catalog. */
+    private ScanTraits traitsOf(JobPlan plan, long jobCells, List<Tile> tiles) {
+        ScanTraits traits = traitsByPlan.get(plan);
+        if (traits == null) {
+            int nodes = catalog.federation().members().size();
+            traits = ScanTraits.of(
+                    plan, (double) jobCells / nodes, tiles.stream().findFirst());
+            traitsByPlan.put(plan, traits);
+        }
+        return traits;
+    }
+
     private void run(Task task) {
         try (var _ = plans.hold(task.plan)) {
             scanParallelism.run(task.share, task.tiles.size(), task::runLane);
@@ -208,14 +228,11 @@ public final class ScanService {
         private final TrixelSummaryService.Gatherer summaries;
         private final StageLoader.OfScan stages;
         private final List<Tile> tiles;
-        private final boolean isByTrixel;
-        private final boolean hasFewChunks;
+        private final ScanTraits traits;
         private final int minEarlyGroups;
 
-        /** Whether a tile's input is all on this node, as a rule. */
-        private final boolean loadsAlone;
-
         private final int maxTilesATurn;
+        private final boolean takesLongTurns;
         private final Optional<ChunkReuse> reuse;
         private final TileQueue queue;
         private final TileReadAhead readAhead;
@@ -238,18 +255,15 @@ public final class ScanService {
             stages = stageLoader
             .new OfScan(plan, chunk, share, traffic, isProbe ? Optional.empty() : Optional.of(caller.site()));
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
-            hasFewChunks = plan.hasFewChunks();
-            minEarlyGroups = hasFewChunks ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
-            boolean needsNoNeighbours = plan.job().joins().stream()
-                    .allMatch(join -> !(join.match() instanceof Match.InTrixel)
-                            && join.dataset().halo().covers(plan.reach(join)));
-            loadsAlone = plan.inputs().isEmpty() && needsNoNeighbours;
+            traits = traitsOf(plan, request.getJobCells(), tiles);
+            minEarlyGroups = traits.hasFewChunks() ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
             // Each of several lanes should still get a few turns, or they would not end together.
             int tilesOfALane = cpu.cores() == 1 ? tiles.size() : tiles.size() / (4 * cpu.cores());
-            maxTilesATurn = needsNoNeighbours ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
-            isByTrixel = ChunkScan.reusesLayouts(plan.job());
-            queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
-            reuse = loadsAlone && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
+            maxTilesATurn = traits.needsNoNeighbours() ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
+            // Tiles that were read past the page cache hold buffers while they wait for a core.
+            takesLongTurns = !share.isSmall() && !traits.bypassesCache();
+            queue = traits.isByTrixel() ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
+            reuse = traits.loadsAlone() && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
             readAhead = new TileReadAhead(
                     chunk,
                     item -> loaderOf(tiles.get(item)),
@@ -258,8 +272,12 @@ public final class ScanService {
         }
 
         private TileInputLoader loaderOf(Tile tile) {
-            return new TileInputLoader(plan, tile, pieces)
+            TileInputLoader loader = new TileInputLoader(plan, tile, pieces)
                     .alsoFrom(new SiteReads(sitePieces, supplements, traffic, readsFromSite));
+            if (traits.bypassesCache()) {
+                loader.bypassCache();
+            }
+            return loader;
         }
 
         /**
@@ -322,7 +340,8 @@ public final class ScanService {
             private long cellsReused;
 
             /** By the time and the memory that the last turn took. Cells are no guide: a series reads one of each patch. */
-            private volatile int tilesNextTurn = 1;
+            private volatile int tilesNextTurn =
+                    takesLongTurns ? Math.min(TILES_OF_A_FIRST_LONG_TURN, maxTilesATurn) : 1;
 
             private boolean mayShareTurns = true;
             private boolean isTurnShared;
@@ -340,7 +359,6 @@ public final class ScanService {
             void scanTiles(MemoryAccount account, Preemption preemption) {
                 this.account = account;
                 this.preemption = preemption;
-                tilesNextTurn = 1;
                 try {
                     while (hasTile()) {
                         account.run(() -> scanTile(unfinished.getFirst()));
@@ -364,6 +382,7 @@ public final class ScanService {
                     }
                 } finally {
                     scans = null;
+                    tilesNextTurn = 1;
                     prefetches.clear();
                     scratch.close();
                     covered.stream()
@@ -423,7 +442,7 @@ public final class ScanService {
              * with one.
              */
             private boolean mayTakeMore() {
-                return !queue.isEmpty() && !(hasFewChunks && cursor.hasEndedARunOfSeveral());
+                return !queue.isEmpty() && !(traits.hasFewChunks() && cursor.hasEndedARunOfSeveral());
             }
 
             private void addTo(List<Loaded> turn, int item) {
@@ -445,7 +464,7 @@ public final class ScanService {
                         reading.set(each.loader);
                         add(each.tile, each.work);
                     }
-                    long fitting = NANOS_A_TURN
+                    long fitting = (takesLongTurns ? NANOS_A_LONG_TURN : NANOS_A_TURN)
                             * turn.size()
                             / Math.max(1, took.elapsed().toNanos());
                     tilesNextTurn = Math.clamp(fitting, 1, maxTilesATurn);
@@ -456,13 +475,15 @@ public final class ScanService {
                     partial = cpu.compute(
                             share,
                             rank(),
-                            loadsAlone && !queue.isEmpty(),
+                            traits.loadsAlone() && !queue.isEmpty(),
                             () -> account.call(() -> YieldPoint.alsoDuring(adding, preemption::check)));
                 } catch (TrixelException e) {
                     requireNonNull(reading.get()).leaveToOthers(e);
                     countRead(turn);
                     startAfresh();
                     return;
+                } finally {
+                    turn.forEach(each -> each.loader.release());
                 }
                 // A refusal of what it sends is not for want of memory.
                 isTurnShared = false;
@@ -481,7 +502,7 @@ public final class ScanService {
             }
 
             private TileWork inTurn(Supplier<TileWork> loading) {
-                return loadsAlone ? diskTurns.during(share, loading) : loading.get();
+                return traits.loadsAlone() ? diskTurns.during(share, loading) : loading.get();
             }
 
             /** Waits for the disk here, while other scans have the core. */
@@ -492,7 +513,7 @@ public final class ScanService {
                     readAhead.fetchHeaders(item, cursor);
                     TileInput read = work.plan(input(tile, loader));
                     if (!isProbe) {
-                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall()) {
+                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall() && !traits.bypassesCache()) {
                             recentDiskReads.note(tile.trixel());
                         }
                         loader.awaitFetched();
@@ -551,7 +572,7 @@ public final class ScanService {
 
             /** A round of running values has one tile of each. */
             private boolean hasEndedATrixel() {
-                return plan.job().hasRunningValues() || (isByTrixel && cursor.hasEndedItsRun());
+                return plan.job().hasRunningValues() || (traits.isByTrixel() && cursor.hasEndedItsRun());
             }
 
             /** The state holds part of a corrupt tile. Other replicas will do all that it covered. */
