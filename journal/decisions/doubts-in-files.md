@@ -588,3 +588,74 @@ A file that names a calendar of 360 or 365 days is refused. A field's time is th
 is the step's bounds. A field whose stated end disagrees with its forecast time and length is refused. Forecasts often hold overlapping intervals (0-3 h, 0-6 h, 6-9 h...), whose plain sum would count
 the same rain many times, so a variable with several lengths can be read only once `--accumulation` picks one.
 
+
+## Formats that Python's libraries read
+
+### GRIB
+
+Names, times and values follow [the rules for GRIB2](../../docs/files.md#grib2), for every packing that ecCodes decodes. A field is decoded whole, so one of over 50 million points needs a `TRIXEL_HEAP` above 1g.
+
+| grid | becomes |
+|---|---|
+| regular or Gaussian | a rectilinear grid |
+| rotated, Lambert, polar stereographic, Mercator, or a view from space | a curvilinear grid. Positions follow the scanning mode, also where ecCodes's own do not. Points off the Earth are dropped. Winds are not turned. |
+| reduced, or HEALPix | a curvilinear grid of one column |
+| unstructured | likewise, if the file has the fields of latitude and longitude too. Add ICON's `CLAT` and `CLON` with `cat`. |
+| spherical harmonics, staggered or transverse Mercator | refused |
+
+A field that is not the parameter itself has a longer name:
+
+| product templates | add to the name |
+|---|---|
+| 4.2, 4.12 | `ensemble_mean`, `ensemble_spread` and the like |
+| 4.5, 4.9 | `probability_above_273p5` and the like, in percent |
+| 4.6, 4.10 | `percentile_90` |
+| 4.15 | `spatial`, with the codes of the statistic |
+| 4.31 to 4.34 | `wavenumber_92`, for a satellite's channel |
+| 4.40 to 4.46, 4.48, 4.49 | `constituent` or `aerosol`, with its code, sizes and wavelengths |
+| 4.60, 4.61 | nothing: these are members of a reforecast |
+
+**Edition 1** has cfgrib's names, followed by the level as in edition 2: `t2m`, or `z_isobaric_50000`. ECMWF's types of data other than analyses and forecasts are added, as in `t2m_es`.
+A mean of several runs, such as a month's, ends in `average`, and has no bounds. It is dated by its reference time, or if it is ECMWF's, by ecCodes's time of validity.
+A seasonal forecast's month has the bounds of its `verifyingMonth`. An interval that names no statistic ends in `statistic255`.
+A parameter of a centre's own table that ecCodes lacks has no units, and a name such as `parameter_131_61`. If the centre uses ECMWF's table, say so with `grib_set -s subCentre=98`.
+
+**MRMS** has NOAA's names and units. Its flags (-99, -999 and the like) are missing, and so are -1 and -3 in quantities that cannot be negative. Its accumulations get the bounds that their names give.
+
+### GeoTIFF
+
+The variables are `band_1`, `band_2` and so on, each with GDAL's scale, offset, units and mark for no data. A mask or an alpha band makes its pixels missing. GDAL writes any fourth band of bytes as alpha, so one that is seldom opaque is refused. If GDAL made the bands from time steps, they are steps again.
+A `scale_factor` or `add_offset` that is only a tag, as after `gdal_translate -unscale`, is passed over on floats that GDAL made of NetCDF, and otherwise asked about. A range among the tags counts, unless GDAL has applied it to a packed NetCDF source.
+If it may bound either the packed numbers or the values, the file is refused. So is one whose steps differ in their packing or units, and one with an `.aux.xml` or `.msk` beside it, if either is compressed or damaged. A link without those is read with its target's.
+A later file must have the same units and descriptions of its bands, apart from dates. A bare number after a date, as in `soil_2020-01-01_10`, may differ only if it is the step's hour or day of the year, or plainly a time, such as `1047`. Two round numbers or usual wavelengths, such as `1640` and `2130`, are no times.
+If it is something else that changes within the series, create the dataset with `--ignore-levels`. A member or experiment in `NC_GLOBAL#` tags [counts](../../docs/files.md#one-series) as in NetCDF.
+A TIFF has no date of observation, so give `--timeless` or [`--time-in-name`](../../docs/files.md#dates-in-names).
+
+A map in latitude and longitude is a rectilinear grid, and any other is curvilinear. Positions are the pixels' centres, from pyproj. They are moved to WGS 84 only if the map's datum lies over 5 m from it.
+A TIFF with only control points is refused.
+
+### HDF4 and HDF-EOS
+
+Signs in names become `_`, and a name that begins with a digit gains one: `1 km 16 days NDVI` is `_1_km_16_days_NDVI`.
+
+- **Fields of one name** in several HDF-EOS5 grids take their grid's name too, as in `E_SET1`. Other arrays that share a name cannot be read.
+- **Swaths** have their own latitudes and longitudes, and times in TAI93. A field that is finer than its positions is left out. In HDF-EOS5, `Pressure` gives the levels. Of swaths with equally many fields,
+  the first by name is taken; give paths in `--variables` for another.
+- **Grids** are placed by their structural metadata, if they are geographic, sinusoidal, polar stereographic, Lambert, Albers, cylindrical equal-area or UTM. TRMM's are placed by their `GridHeader`.
+- **Packing** differs between products. It is refused where Trixel does not know the product, and the file has an `add_offset` or a `scale_factor` above 1.
+
+| product | value |
+|---|---|
+| MODIS's atmosphere | `(stored - add_offset) * scale_factor` |
+| MOD11, MOD21 | `stored * scale_factor + add_offset` |
+| MOD13 and VNP13 with a scale above 1, and MOD09 with one of 100 or more | `stored * (1 / scale_factor)` |
+
+### Radar
+
+**Volumes and scans**, in ODIM or in CfRadial 1 or 2, are granules of a swath. Each bin is a cell, at its ray's time and at the point on WGS 84 beneath it, by xradar's model of an Earth with 4/3 of its radius.
+Beside the radar's quantities, each has `sweep` (from 0), `elevation`, `azimuth`, `range` and `altitude`. So `where: radar.sweep == 0` keeps one sweep. A radar on a moving platform is refused.
+
+**Composites and other maps** in ODIM are steps of a curvilinear grid, at their nominal time. An accumulation has its own period instead.
+Several maps of one product, as a nowcast has, are a step each, at their end times.
+
+ODIM's `nodata` is missing. So is `undetect`, except where it unpacks to 0, and in a map of rain or water, where it is 0. Quality fields are left out, except for a sweep's own, if they have a `what` and no other field's name.
