@@ -20,7 +20,7 @@ public final class FakeNetwork implements PeerNetwork {
     public final RpcRoutes routes = new RpcRoutes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     public final Map<Member, Fitness> fitness = new ConcurrentHashMap<>();
-    final Set<Member> doubted = ConcurrentHashMap.newKeySet();
+    public final Set<Member> doubted = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
     private final RepairRateLimiter repairRateLimiter;

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.StragglerDetector;
@@ -29,16 +28,14 @@ import org.trixel.protocol.v1.PeersGrpc;
 
 /**
  * Sends the chunks of one job to mergers, a few at a time, with failover and hedged requests. It goes down the list that
- * the {@link MergerPlacement} gives for each chunk, until a merger has sent all of it. If a merger is a straggler, a
- * second one is asked as well, and the first to finish wins. If none gets on, {@link StandInMergers} try too.
+ * the {@link MergerPlacement} gives for each chunk, until a merger has sent all of it. Beside that, {@link
+ * ChunkAttempts} may hedge.
  */
 final class ChunkDispatcher {
     private static final int MAX_CHUNKS_A_SITE = 16;
 
     /** A chunk of a fine map has few tiles, and its merge is serial. */
     private static final int CORES_A_CHUNK = 2;
-
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
     private static final Duration LONG_SILENCE = Duration.ofSeconds(2);
@@ -184,45 +181,23 @@ final class ChunkDispatcher {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         ChunkWatch watch = new ChunkWatch();
         Supplier<Consumer<JobFrame>> watched = () -> watch.following(receivers.get());
-        StandInMergers standIns = new StandInMergers(network, placement.owners(), watch, timeout);
+        ChunkAttempts attempts = new ChunkAttempts(network, placement.owners(), watch, timeout);
         MergeRequest first = remote.filter(_ -> areKept)
                 .map(node -> request.toBuilder().setComputeAtSite(node.site()).build())
                 .orElse(request);
         Stopwatch taken = new Stopwatch();
         stragglerDetector.started();
-        try (ChunkRace race = new ChunkRace(() -> watch.hasStoodStillFor(timeout))) {
-            race.start(() -> askInTurn(
-                    () -> placement.forChunk(request.getChunk(), remote.filter(_ -> !areKept)),
-                    first,
-                    watched,
-                    standIns::firstIs));
-            boolean isHedged = placement.owners().size() == 1 && (remote.isEmpty() || areKept);
-            while (!race.isWonWithin(CHECK_INTERVAL)) {
-                if (!isHedged
-                        && (stragglerDetector.isLate(taken.elapsed())
-                                || isDown(standIns.first())
-                                || (remote.isPresent() && !areKept && isRemoteLate(taken)))) {
-                    isHedged = true;
-                    race.start(() -> askInTurn(
-                            () -> placement.forLateChunk(request.getChunk()), request, watched, (_, _) -> {}));
-                }
-                // A chunk that is only kept has no timeout, and its merger gives no signs.
-                if (timeout.isPositive() && race.takesStandIn()) {
-                    standIns.next()
-                            .ifPresent(merger ->
-                                    race.startStandIn(() -> standsIn(merger, standIns, request, watched.get())));
-                }
-            }
-        }
+        attempts.race(
+                () -> askInTurn(
+                        () -> placement.forChunk(request.getChunk(), remote.filter(_ -> !areKept)),
+                        first,
+                        watched,
+                        attempts::firstAsks),
+                () -> stragglerDetector.isLate(taken.elapsed())
+                        || (remote.isPresent() && !areKept && isRemoteLate(taken)),
+                (merger, terms) -> hedges(merger, attempts, terms.applyTo(request), watched.get()));
         stragglerDetector.finishedIn(taken.elapsed());
         longestNanos.accumulateAndGet(taken.elapsed().toNanos(), Math::max);
-    }
-
-    /** It is asked only of a chunk that is not done at once. A stopping merger may yet finish, and a frozen one never. */
-    private boolean isDown(Member merger) {
-        return !merger.equals(network.self())
-                && network.isAtThisSite(merger)
-                && network.fitnessOf(merger) == Fitness.DOWN;
     }
 
     /** Other sites may hold most of the chunks under way, and yet the job must never depend on them. */
@@ -232,7 +207,7 @@ final class ChunkDispatcher {
     }
 
     /** Returns whether it has sent the chunk. */
-    private boolean standsIn(Member merger, StandInMergers standIns, MergeRequest request, Consumer<JobFrame> frames) {
+    private boolean hedges(Member merger, ChunkAttempts attempts, MergeRequest request, Consumer<JobFrame> frames) {
         MergeRequest once =
                 request.toBuilder().clearTimeoutMillis().setSkipCache(true).build();
         Optional<MemoryPool.Hold> room = roomToRelayFrom(merger);
@@ -240,7 +215,7 @@ final class ChunkDispatcher {
             return false;
         }
         try (var _ = room.get()) {
-            call(merger, standIns.terms().applyTo(once), ChunkWatch.onProbation(frames));
+            call(merger, once, ChunkWatch.onProbation(frames));
             return true;
         } catch (TrixelException e) {
             TrixelException.throwIfInterrupted();
@@ -250,7 +225,7 @@ final class ChunkDispatcher {
             }
         }
         traffic.countRetry();
-        placement.wholeSites().ifPresent(sites -> standIns.checkUplinkAfter(merger, sites));
+        placement.wholeSites().ifPresent(sites -> attempts.checkUplinkAfter(merger, sites));
         return false;
     }
 

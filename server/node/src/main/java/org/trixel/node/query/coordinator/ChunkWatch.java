@@ -13,7 +13,7 @@ import org.trixel.protocol.v1.Obstacle;
  * Follows the frames of all the mergers that work on one chunk, to tell when none of them gets on. Thread-safe.
  */
 final class ChunkWatch {
-    /** A stand-in that lacks what the first merger lacks has said so by then. */
+    /** A hedge that lacks what the first merger lacks has said so by then. */
     private static final Duration PROBATION = Duration.ofSeconds(3);
 
     private final Stopwatch idle = new Stopwatch();
@@ -38,7 +38,7 @@ final class ChunkWatch {
         };
     }
 
-    /** A stand-in begins by repeating work, which must not restart the job's timeout. Its signs count only if they last. */
+    /** A hedge begins by repeating work, which must not restart the job's timeout. Its signs count only if they last. */
     static Consumer<JobFrame> onProbation(Consumer<JobFrame> receiver) {
         IdleTimeout probation = new IdleTimeout(PROBATION);
         return frame -> {

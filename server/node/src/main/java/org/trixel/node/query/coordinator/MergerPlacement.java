@@ -129,11 +129,6 @@ record MergerPlacement(
         return list;
     }
 
-    /** For a hedged request, which must not begin with the straggler. */
-    List<Candidates> forLateChunk(int chunk) {
-        return list(chunk + 1, Optional.empty());
-    }
-
     private List<Candidates> list(int turn, Optional<Member> quieter) {
         // This node is the last resort: if it fails, so does the client's call.
         List<Member> near = Stream.concat(

@@ -1,5 +1,7 @@
 package org.trixel.node.query.coordinator;
 
+import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.node.rpc.Fitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.auth.AccessRole.PEER;
@@ -168,6 +170,33 @@ class ChunkDispatcherTest {
                         MergeRequest.newBuilder().setTimeoutMillis(6000).build(),
                         _ -> frames::add);
         return frames;
+    }
+
+    @Test
+    @Timeout(60)
+    void aQuietMergerIsPingedAndItsChunkIsHedgedOnceItIsDown() {
+        FakeNetwork network = new FakeNetwork();
+        network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, replies) -> {
+            if (!request.getSkipCache()) {
+                Threads.until(() -> network.doubted.contains(A2));
+                network.fitness.put(A2, Fitness.DOWN);
+                InterruptibleWaits.sleep(Duration.ofDays(1));
+            }
+            replies.accept(DONE);
+        });
+        List<JobFrame> frames = new CopyOnWriteArrayList<>();
+        MergerPlacement placement =
+                new MergerPlacement(network.self(), List.of(A2, network.self()), Optional.empty(), Optional::empty);
+        Stopwatch taken = new Stopwatch();
+
+        new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
+                .mergeAll(
+                        new ChunkSelection(FetchRequest.getDefaultInstance(), 1),
+                        MergeRequest.newBuilder().setTimeoutMillis(60_000).build(),
+                        _ -> frames::add);
+
+        assertThat(frames).containsExactly(DONE);
+        assertThat(taken.elapsed()).as("sooner than for a standstill").isLessThan(Duration.ofSeconds(4));
     }
 
     @Test
