@@ -573,7 +573,9 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     private void ping(Member node) {
         if (gatewaysTo(node).isEmpty()) {
-            InterruptibleWaits.join(connection(node).ping());
+            if (!InterruptibleWaits.join(connection(node).ping()).getReady() && isAtThisSite(node)) {
+                siteHealth.isJoining(node);
+            }
         } else {
             var _ = call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), FORWARDED_PING_LIMIT);
         }

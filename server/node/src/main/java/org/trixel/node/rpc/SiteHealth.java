@@ -19,6 +19,9 @@ import org.trixel.protocol.v1.AvoidRequest;
 final class SiteHealth {
     private static final int NODES_A_VERDICT = 5;
 
+    /** About what a start takes on one core. */
+    private static final Duration JOINING = Duration.ofSeconds(10);
+
     /** What a node has said of itself. It lapses, since the node may die, or its next word be lost. */
     private record Notice(Member node, AvoidRequest said, IdleTimeout lease) {
         boolean isVerdict() {
@@ -78,6 +81,15 @@ final class SiteHealth {
     /** Replaces what the node said before. */
     void heard(Member node, AvoidRequest said) {
         notices.put(node, new Notice(node, said, new IdleTimeout(Duration.ofMillis(said.getMillis()))));
+    }
+
+    /** For a node that answers again, but has not yet joined the catalog. Its own word, if it has given any, stands. */
+    void isJoining(Member node) {
+        AvoidRequest said = AvoidRequest.newBuilder().setMillis(JOINING.toMillis()).build();
+        notices.merge(
+                node,
+                new Notice(node, said, new IdleTimeout(JOINING)),
+                (old, fresh) -> old.lease.isOver() || old.said.getIsStopping() ? fresh : old);
     }
 
     boolean hasRoomForSilence() {

@@ -51,6 +51,17 @@ class SiteHealthTest {
     }
 
     @Test
+    void aNodeThatIsJoiningIsSlowUntilItSaysOtherwise() {
+        Member node = site(1).getFirst();
+        SiteHealth table = new SiteHealth(() -> 5);
+        table.heard(node, forAnHour().setIsStopping(true).build());
+        table.isJoining(node);
+        assertThat(table.fitnessOf(node)).isEqualTo(Fitness.SLOW);
+        table.heard(node, AvoidRequest.getDefaultInstance());
+        assertThat(table.fitnessOf(node)).isEqualTo(Fitness.SERVING);
+    }
+
+    @Test
     void theSilentCountFirstAndThenTheSlowestAndFactsTakeNoRoom() {
         List<Member> site = site(10);
         SiteHealth table = new SiteHealth(site::size);
