@@ -26,7 +26,7 @@ import org.trixel.protocol.v1.Obstacle;
 /**
  * Hedged requests for one chunk. The first attempt goes down the list of mergers, and may wait for tiles. Whenever its
  * merger is late, is down or gets nowhere, another node of this site tries beside it, one at a time and ever more seldom.
- * Such a hedge waits for no tile, and may send no more between sites than the first. Whichever sends all of the chunk wins.
+ * Such a hedge waits for no tile. Whichever sends all of the chunk wins.
  */
 final class ChunkAttempts {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
@@ -58,9 +58,9 @@ final class ChunkAttempts {
     }
 
     /** For the first attempt, before each of its calls. */
-    void firstAsks(Member merger, MergerPlacement.Terms given) {
+    void firstAsks(Member merger, MergerPlacement.Terms ofAHedge) {
         first = merger;
-        terms = given == MergerPlacement.Terms.ANYWHERE ? MergerPlacement.Terms.OFFLOADED : given;
+        terms = ofAHedge;
     }
 
     /**

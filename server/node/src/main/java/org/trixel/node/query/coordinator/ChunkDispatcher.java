@@ -192,7 +192,7 @@ final class ChunkDispatcher {
                         () -> placement.forChunk(request.getChunk(), remote.filter(_ -> !areKept)),
                         first,
                         watched,
-                        attempts::firstAsks),
+                        (merger, terms) -> attempts.firstAsks(merger, placement.termsBeside(merger, terms))),
                 () -> stragglerDetector.isLate(taken.elapsed())
                         || (remote.isPresent() && !areKept && isRemoteLate(taken)),
                 (merger, terms) -> hedges(merger, attempts, terms.applyTo(request), watched.get()));

@@ -129,6 +129,12 @@ record MergerPlacement(
         return list;
     }
 
+    /** For a hedge at this site. It waits for no tile, and keeps to its site if the first must for the chunk's sake. */
+    Terms termsBeside(Member first, Terms given) {
+        boolean isOnlyShared = !first.site().equals(self.site()) && wholeSites.isEmpty();
+        return given == Terms.WITHIN_SITE && !isOnlyShared ? Terms.WITHIN_SITE : Terms.OFFLOADED;
+    }
+
     private List<Candidates> list(int turn, Optional<Member> quieter) {
         // This node is the last resort: if it fails, so does the client's call.
         List<Member> near = Stream.concat(
