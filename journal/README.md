@@ -165,6 +165,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [What the fixes of 0.3.0 cost](measurements/cost-of-fixes.md)
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
 - [Performance up to `517434b7`: every series that the documents held](measurements/earlier-performance.md)
+- [The new job path on 180 machines](measurements/faults-on-180.md)
 - [The fourteen shapes of job, after their second round](measurements/fourteen-shapes.md)
 - [The gallery, and the tutorial as a new user](measurements/gallery.md)
 - [How fast a grid is ingested](measurements/ingest-speed.md)

@@ -93,6 +93,24 @@ def test_a_download_resumes_at_another_node(cluster, store, data, monkeypatch, n
     assert report["retried_tasks"] > 0 and report["cells_scanned"] == data[name].rate.size
 
 
+def test_a_small_job_leaves_a_late_node_for_its_neighbour(cluster, store, monkeypatch):
+    lazy = store["rain"].rate.groupby(tx.degrees(90), time="1D").agg(mean="mean")
+    expected, frozen = lazy.compute(), coordinator(cluster, store)
+    federation = store._catalog.federation
+    monkeypatch.setattr(Node, "patience_seconds", 0.2)
+    # The slower ways of leaving a node are shut.
+    monkeypatch.setattr("trixel.rpc.node._JUST_BEGUN_SECONDS", 600)
+    monkeypatch.setattr("trixel.rpc.node._PING_SECONDS", 600)
+    monkeypatch.setattr("trixel.rpc.search.HEDGE_SECONDS", 600)
+    federation._current.is_replaced = lambda: False
+    cluster.freeze(frozen)
+    try:
+        xr.testing.assert_equal(lazy.compute(), expected)
+        assert coordinator(cluster, store) != frozen
+    finally:
+        cluster.thaw(frozen)
+
+
 def test_a_large_result_comes_from_every_node_that_can_be_reached(store, monkeypatch):
     lazy = store["fine"].rate.groupby(tx.degrees(0.01), time="1D").agg(mean="mean", samples="count")
     expected, stream, asked = lazy.open().load(), Node.stream, []

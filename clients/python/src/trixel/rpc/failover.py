@@ -83,6 +83,7 @@ class Federation:
             if len(self.nodes) > 1:
                 node.ask_witnesses = partial(witnesses.ask_about, node)
             node.is_replaced = partial(self._replace_silent, node)
+            node.is_left_for_neighbour = partial(self._move_beside, node)
 
     @property
     def timeout_seconds(self) -> float:
@@ -147,10 +148,11 @@ class Federation:
                 # The time that a node wastes by freezing is not held against the others.
                 if node and error.code == "NODE_UNREACHABLE" and was_slow and (pardons := pardons - 1) >= 0:
                     timeout.progressed()
+                has_next_node = node is not None and self._current not in (None, node)
                 self._leave(node, error.code in sites_own)
                 if timeout.left() <= 0:
                     raise after_last_attempt(most_telling) from None
-            time.sleep(_PAUSE_SECONDS)
+            time.sleep(0 if has_next_node else _PAUSE_SECONDS)
 
     def is_cut_off(self, node: Node) -> bool:
         """Whether this node cannot reach the catalog, while another can."""
@@ -177,12 +179,17 @@ class Federation:
         pause = max(_PAUSE_SECONDS, seconds * _random.uniform(1, 1.5))
         if pause >= timeout.left() or not self._budget.try_retry():
             raise refusal from None
-        # Under overload every node refuses, so the client moves only now and then, and within its site.
+        self._move_beside(node, lambda: True)
+        time.sleep(pause)
+
+    def _move_beside(self, node: Node, is_still_so: Callable[[], bool]) -> bool:
+        """Under overload every node refuses or is late, so the client moves only now and then, and within its site."""
         with self._choosing:
             if node is self._current and self._until_next_move.left() <= 0:
-                self._current = min(self._others_beside(node), key=_crowding, default=node)
+                other = min(self._others_beside(node), key=_crowding, default=node)
+                self._current = other if is_still_so() else node
                 self._until_next_move = IdleTimeout(_SECONDS_BETWEEN_MOVES)
-        time.sleep(pause)
+            return self._current not in (None, node)
 
     def _replace_silent(self, node: Node) -> bool:
         """The silent node is asked first, so it keeps its place if it answers before another does."""

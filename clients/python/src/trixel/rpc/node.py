@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from operator import methodcaller
@@ -24,6 +25,10 @@ _PING_SECONDS = 4.0
 _SILENT_SECONDS = 1.0
 # An older call has work to lose, and waits until its node is known to be lost.
 _YOUNG_SECONDS = 10
+# A job that is younger has next to nothing to lose.
+_JUST_BEGUN_SECONDS = 2
+_JOBS_TIMED = 8
+_MIN_PATIENCE_SECONDS = 0.2
 _OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.max_metadata_size", 1 << 16),
@@ -72,18 +77,28 @@ class Node:
         self.pong = Pong()
         # Says whether the client has found another node to go on at, now that this one is silent.
         self.is_replaced: Callable[[], bool] = lambda: False
+        # Likewise, for a node that is only late. Its argument says whether that is still so.
+        self.is_left_for_neighbour: Callable[[Callable[[], bool]], bool] = lambda _: False
         # Has the client ask other nodes who was removed. A node that is not listed was named by one that has passed.
         self.ask_witnesses: Callable[[], None] | None = None
         self._trust = trust
         self._channels: dict[bool, grpc.Channel] = {}
         self._abandoned: list[grpc.Channel] = []
         self._calls: set[object] = set()
+        self._reply_seconds: deque[float] = deque(maxlen=_JOBS_TIMED)
         self._lock = threading.Lock()
 
     @property
     def stretch(self) -> float:
         """By how much a shortage of processors makes the node slower."""
         return max(1.0, self.pong.timeout_stretch)
+
+    @property
+    def patience_seconds(self) -> float | None:
+        """The longest wait of the latest jobs for a first reply. None if they are too few, or too slow, to go by."""
+        latest = self._reply_seconds.copy()
+        is_known = len(latest) == _JOBS_TIMED and max(latest) < _SILENT_SECONDS
+        return max(_MIN_PATIENCE_SECONDS, *latest) if is_known else None
 
     def ping(self) -> "Node":
         try:
@@ -114,11 +129,16 @@ class Node:
         Another thread runs `check` twice a second while this one waits. An error that it raises ends the call.
         """
         call = self._start(method, request, reply)
-        self._calls.add(watch := _Watch(self, call, check, may_leave=isinstance(request, Message)))
+        began = time.monotonic() if method == "Fetch" else None
+        patience = self.patience_seconds if began else None
+        self._calls.add(watch := _Watch(self, call, check, isinstance(request, Message), patience))
         try:
             watch.start()
             for message in call:
                 watch.waiting_since = None
+                if began:
+                    self._reply_seconds.append(time.monotonic() - began)
+                    began = None
                 accept(message)
                 watch.waiting_since = time.monotonic()
         except grpc.RpcError as failure:
@@ -189,21 +209,26 @@ class Node:
 class _Watch(threading.Thread):
     """Cancels a call whose node has stopped answering, or whose check fails."""
 
-    def __init__(self, node: Node, call: grpc.RpcContext, check: Callable[[], None], may_leave: bool) -> None:
+    def __init__(
+        self, node: Node, call: grpc.RpcContext, check: Callable[[], None], may_leave: bool, patience: float | None
+    ) -> None:
         super().__init__(name="trixel-watch", daemon=True)
         self._node, self._call, self._check = node, call, check
         self._young_until = time.monotonic() + (_YOUNG_SECONDS if may_leave else 0)
+        self._patience, self._just_begun_until = patience, time.monotonic() + _JUST_BEGUN_SECONDS
         self.has_ended = threading.Event()
         self.waiting_since: float | None = time.monotonic()
         self.error: Error | None = None
 
     def run(self) -> None:
         try:
-            while not self.has_ended.wait(_QUIET_SECONDS):
+            quiet = min(self._patience or _QUIET_SECONDS, _QUIET_SECONDS)
+            while not self.has_ended.wait(quiet):
                 if (since := self.waiting_since) is not None:
                     self._check()
-                    if time.monotonic() - since >= _QUIET_SECONDS:
+                    if time.monotonic() - since >= quiet:
                         self._ping(since)
+                quiet = _QUIET_SECONDS
         except Error as error:
             self.error = error
             self._call.cancel()
@@ -212,7 +237,15 @@ class _Watch(threading.Thread):
         pool = ThreadPoolExecutor(1, "trixel-ping")
         ping = pool.submit(self._node.ping)
         pool.shutdown(wait=False)
-        answered, _ = wait([ping], _SILENT_SECONDS * self._node.stretch)
+        patience = self._patience if self._patience and time.monotonic() < self._just_begun_until else 0
+
+        def is_late() -> bool:
+            return not ping.done() and self.waiting_since == since
+
+        wait([ping], patience * self._node.stretch)
+        if patience and is_late() and self._node.is_left_for_neighbour(is_late):
+            raise Unavailable("NODE_UNREACHABLE", f"Node {self._node.address} has stopped answering.")
+        answered, _ = wait([ping], (_SILENT_SECONDS - patience) * self._node.stretch)
         may_leave = not answered and self.waiting_since == since and time.monotonic() < self._young_until
         if may_leave and self._node.is_replaced():
             raise Unavailable("NODE_UNREACHABLE", f"Node {self._node.address} has stopped answering.")

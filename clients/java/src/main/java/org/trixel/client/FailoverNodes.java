@@ -187,8 +187,10 @@ final class FailoverNodes implements AutoCloseable {
                 throw deadline.error();
             }
             TrixelException error = failure.get().error();
-            InterruptibleWaits.sleep(
-                    error.retryAfter().isPresent() ? pauseAfterRefusal(error, refusals++, deadline) : RETRY_PAUSE);
+            if (!failure.get().hasNextNode()) {
+                InterruptibleWaits.sleep(
+                        error.retryAfter().isPresent() ? pauseAfterRefusal(error, refusals++, deadline) : RETRY_PAUSE);
+            }
         }
     }
 
@@ -218,7 +220,8 @@ final class FailoverNodes implements AutoCloseable {
     }
 
     /** @param wasUnfair whether the try took long, and yet says nothing of whether the request can be met */
-    private record Failure(TrixelException error, String culprit, boolean wasUnfair, boolean mayHaveWritten) {}
+    private record Failure(
+            TrixelException error, String culprit, boolean wasUnfair, boolean mayHaveWritten, boolean hasNextNode) {}
 
     /** Throws a failure that no other node would mend. */
     private Optional<Failure> tryOnce(
@@ -236,7 +239,8 @@ final class FailoverNodes implements AutoCloseable {
                 throw e;
             }
             // On a busy machine a cold JVM may spend the pings' deadlines on its own start.
-            return Optional.of(new Failure(e, "", isFirstTry && isSlow(tried), /* mayHaveWritten= */ false));
+            return Optional.of(new Failure(
+                    e, "", isFirstTry && isSlow(tried), /* mayHaveWritten= */ false, /* hasNextNode= */ false));
         }
         if (node.pong().getFormat() == 0) {
             throw new TrixelException(
@@ -267,7 +271,7 @@ final class FailoverNodes implements AutoCloseable {
                 nodeTry.foundNoRoom();
             }
             if (e.retryAfter().isPresent()) {
-                pool.avoidBusy(node);
+                var _ = pool.moveBeside(node, () -> true);
             } else {
                 pool.leave(node, remedy);
             }
@@ -278,7 +282,8 @@ final class FailoverNodes implements AutoCloseable {
                     e,
                     culprit,
                     isCutOff || nodeTry.wasSilent() || (remedy == Remedy.REPLACE_NODE && isSlow(tried)),
-                    nodeTry.wasWrite() && e.retryAfter().isEmpty()));
+                    nodeTry.wasWrite() && e.retryAfter().isEmpty(),
+                    nodeTry.wasSilent()));
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -52,7 +54,7 @@ final class NodePool implements AutoCloseable {
     private static final Duration NEWS_DELAY = Duration.ofMillis(500);
 
     /** Once a node has fallen silent, the client is warm, and the request is late already. */
-    private static final Duration HURRIED_HEDGE_DELAY = Duration.ofMillis(200);
+    static final Duration HURRIED_HEDGE_DELAY = Duration.ofMillis(200);
 
     /** Those of about four clients. A lone client keeps to the node that it lists first. */
     private static final int CROWDED_CONNECTIONS = 8;
@@ -81,6 +83,9 @@ final class NodePool implements AutoCloseable {
             return pong.getIsAskedLast() ? Integer.MAX_VALUE : pong.getClientConnections();
         }
     }
+
+    final ReplyTimes replyTimes = new ReplyTimes();
+    final DelayTimer briskTimer = new DelayTimer(HURRIED_HEDGE_DELAY.dividedBy(2));
 
     private final List<URI> urls;
     private final Dialer dialer;
@@ -260,19 +265,23 @@ final class NodePool implements AutoCloseable {
     }
 
     /**
-     * For a node that has turned a request away. Under overload every node does, so the client moves only now and then,
-     * and within its site.
+     * For a node that is late, or has turned a request away. Under overload every node is, so the client moves only now
+     * and then, and within its site. Returns whether it is known to be at another node now.
+     *
+     * @param isStillSo asked once another node has answered
      */
-    void avoidBusy(Choice node) {
-        if (choosing.tryLock()) {
-            try {
-                if (node.equals(chosen) && untilNextMove.isOver()) {
-                    leastCrowdedBeside(node).ifPresent(this::settleAt);
-                    untilNextMove = new IdleTimeout(BETWEEN_MOVES);
-                }
-            } finally {
-                choosing.unlock();
+    boolean moveBeside(Choice node, BooleanSupplier isStillSo) {
+        if (!choosing.tryLock()) {
+            return false;
+        }
+        try {
+            if (node.equals(chosen) && untilNextMove.isOver()) {
+                leastCrowdedBeside(node).filter(_ -> isStillSo.getAsBoolean()).ifPresent(this::settleAt);
+                untilNextMove = new IdleTimeout(BETWEEN_MOVES);
             }
+            return chosen != null && chosen.node() != node.node();
+        } finally {
+            choosing.unlock();
         }
     }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -13,6 +14,7 @@ import org.trixel.protocol.rpc.DuplexCall;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.ClientsGrpc;
 
 /**
  * One try of a request, at one node. It makes the call, and ends it when the {@link ProgressDeadline} has passed or the
@@ -26,6 +28,9 @@ final class NodeTry implements AutoCloseable {
 
     /** An older call has work to lose, and waits until its node is known to be lost. */
     private static final Duration YOUNG = Duration.ofSeconds(10);
+
+    /** A job that is younger has next to nothing to lose. */
+    private static final Duration JUST_BEGUN = Duration.ofSeconds(2);
 
     /** An ingest is one only once it has been told to commit. */
     private static final Set<String> WRITES = Set.of(
@@ -59,6 +64,8 @@ final class NodeTry implements AutoCloseable {
     private boolean wasCutOff;
     private boolean wasSilent;
     private boolean wasWrite;
+    private boolean hasPinged;
+    private boolean hasReply;
 
     /** @param isOwed whether the request has had no fair try yet, so that this one may go on into the grace */
     NodeTry(NodePool pool, NodePool.Choice node, ProgressDeadline deadline, boolean isOwed) {
@@ -97,11 +104,42 @@ final class NodeTry implements AutoCloseable {
             leaveIfSilent();
             leaveIfCutOff(watch.look(deadline.idle()), Duration.ZERO);
         };
-        connectionFor(method).stream(
-                method,
-                request,
-                method.getType().serverSendsOneMessage() ? replies : replies.andThen(_ -> check.run()),
-                check);
+        Consumer<R> checked = method.getType().serverSendsOneMessage() ? replies : replies.andThen(_ -> check.run());
+        if (method.equals(ClientsGrpc.getFetchMethod())) {
+            fetch(method, request, checked, check);
+        } else {
+            connectionFor(method).stream(method, request, checked, check);
+        }
+    }
+
+    private <Q, R> void fetch(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies, Runnable check) {
+        Consumer<R> timed = reply -> {
+            if (!hasReply) {
+                pool.replyTimes.add(age.elapsed());
+                hasReply = true;
+            }
+            replies.accept(reply);
+        };
+        node.connection().stream(method, request, timed, pool.briskTimer, () -> {
+            check.run();
+            pool.replyTimes.longest().ifPresent(this::leaveIfLate);
+        });
+    }
+
+    /** A job that takes longer than usual pings its node, and begins again at a neighbour if that ping is late too. */
+    private void leaveIfLate(Duration usual) {
+        if (age.elapsed().compareTo(usual) < 0 || age.elapsed().compareTo(JUST_BEGUN) > 0) {
+            return;
+        }
+        if (!hasPinged) {
+            var _ = node.connection().ping();
+            hasPinged = true;
+        }
+        BooleanSupplier isSilent =
+                () -> node.connection().isSilentFor(Comparators.max(usual, NodePool.HURRIED_HEDGE_DELAY));
+        if (isSilent.getAsBoolean() && pool.moveBeside(node, isSilent)) {
+            throw silent();
+        }
     }
 
     /**
@@ -186,10 +224,13 @@ final class NodeTry implements AutoCloseable {
         if (node.connection().isSilent()
                 && age.elapsed().compareTo(YOUNG) < 0
                 && pool.choose(deadline::check).node() != node.node()) {
-            wasSilent = true;
-            throw new TrixelException(
-                    ErrorCode.NODE_UNREACHABLE, "The node that took the request has stopped answering.");
+            throw silent();
         }
+    }
+
+    private TrixelException silent() {
+        wasSilent = true;
+        return new TrixelException(ErrorCode.NODE_UNREACHABLE, "The node that took the request has stopped answering.");
     }
 
     private void checkContact(Duration patience) {

@@ -21,7 +21,9 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
 
 /** Many clients, or many requests, at a federation of three sites of 333 nodes. All list the nodes in one order. */
@@ -66,7 +68,9 @@ class CrowdTest {
         if (isBusy) {
             throw new TrixelException(ErrorCode.OVERLOADED, "Too busy").retryAfter(Duration.ofSeconds(1));
         }
-        return Confirmation.newBuilder().setSnapshot(node).build();
+        return request instanceof FetchRequest
+                ? ResultFrame.getDefaultInstance()
+                : Confirmation.newBuilder().setSnapshot(node).build();
     }
 
     private static int nodeThatServes(FailoverNodes client) {
@@ -119,6 +123,24 @@ class CrowdTest {
         });
         assertThat(nodeThatServes(client)).isGreaterThanOrEqualTo(SITE);
         assertThat(called).hasSizeLessThan(NodeSearch.SAMPLE);
+    }
+
+    @Test
+    void aClientThatKnowsItsNodeAsPromptTakesALateJobToANeighbour() {
+        FailoverNodes client = client();
+        AtomicInteger tries = new AtomicInteger();
+        Runnable job =
+                () -> client.withFailover(client.deadline(Duration.ofSeconds(30), ProgressListener.NONE), node -> {
+                    tries.incrementAndGet();
+                    node.call(ClientsGrpc.getFetchMethod(), FetchRequest.getDefaultInstance(), _ -> {});
+                });
+        IntStream.range(0, ReplyTimes.JOBS).forEach(_ -> job.run());
+        isFrozen = node -> node == 0;
+
+        job.run();
+
+        assertThat(tries).hasValue(ReplyTimes.JOBS + 2);
+        assertThat(nodeThatServes(client)).isBetween(1, SITE - 1);
     }
 
     @Test

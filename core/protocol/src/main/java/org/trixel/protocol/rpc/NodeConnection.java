@@ -112,9 +112,17 @@ public final class NodeConnection implements AutoCloseable {
 
     /** Likewise, and runs {@code whenQuiet}, which may throw, after each half second without a reply. */
     public <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies, Runnable whenQuiet) {
+        stream(method, request, replies, quietTimer, whenQuiet);
+    }
+
+    /** Likewise, after each of this timer's delays. */
+    public <Q, R> void stream(
+            MethodDescriptor<Q, R> method, Q request, Consumer<R> replies, DelayTimer timer, Runnable whenQuiet) {
         TrixelException.throwIfInterrupted();
         LivenessCheck liveness = new LivenessCheck();
-        exchange(new StreamingCall<>(calls, method, request, REPLIES_AHEAD, StallLimit.none()), replies, () -> {
+        StreamingCall<Q, R> call = new StreamingCall<>(calls, method, request, REPLIES_AHEAD, StallLimit.none());
+        call.timer = timer;
+        exchange(call, replies, () -> {
             liveness.run();
             whenQuiet.run();
         });
@@ -180,11 +188,15 @@ public final class NodeConnection implements AutoCloseable {
     }
 
     /** Whether a ping has long been waiting, and nothing else has come meanwhile. It sends none itself. */
-    public synchronized boolean isSilent() {
+    public boolean isSilent() {
+        return isSilentFor(SILENT_AFTER);
+    }
+
+    public synchronized boolean isSilentFor(Duration time) {
         long since = Math.max(pingedNanos, lastHeardNanos);
         return ping != null
                 && !ping.isDone()
-                && System.nanoTime() - since > stretch(SILENT_AFTER).toNanos();
+                && System.nanoTime() - since > stretch(time).toNanos();
     }
 
     /** Either end may be the slow one. */
@@ -290,6 +302,7 @@ public final class NodeConnection implements AutoCloseable {
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
         private final int repliesAhead;
+        private DelayTimer timer = quietTimer;
         private int repliesOwed;
         private boolean hasHadReply;
 
@@ -328,7 +341,7 @@ public final class NodeConnection implements AutoCloseable {
         }
 
         private Event<R> next() {
-            try (var _ = quietTimer.set(() -> events.add(new Quiet<>()))) {
+            try (var _ = timer.set(() -> events.add(new Quiet<>()))) {
                 return InterruptibleWaits.take(events);
             } finally {
                 // The alarm may have rung just after a reply came.

@@ -306,7 +306,12 @@ public final class JobTrafficCounter {
         network.jobTraffic().tally(job, _ -> true);
     }
 
-    /** Likewise, for a job that no other site can have begun. It costs the links nothing unless the job has used them. */
+    /** Likewise, but it does not wait for a frozen coordinator unless the job has crossed between sites. */
+    public void tallyResumed() {
+        network.jobTraffic().tallyResumed(job);
+    }
+
+    /** As {@link #tally}, for a job that no other site can have begun. It costs the links nothing unless the job has used them. */
     public void tallyFromThisSite() {
         boolean hasCrossed = crossSiteBytes() > 0;
         network.jobTraffic().tally(job, node -> hasCrossed || network.isAtThisSite(node));

@@ -10,11 +10,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.UsageCounters;
@@ -50,6 +54,8 @@ public final class JobTrafficLedger {
 
     /** A node that takes longer is treated as a dead one. */
     private static final Duration MAX_REPORT_DELAY = Duration.ofSeconds(2);
+
+    private static final Duration WAIT_FOR_THE_LAST = Duration.ofMillis(100);
 
     /** A bookkeeper tallies at first and then this often, for the senders that have entered their rows elsewhere. */
     private static final Duration BETWEEN_TALLIES = Duration.ofSeconds(5);
@@ -189,6 +195,17 @@ public final class JobTrafficLedger {
     }
 
     /**
+     * Tallies all nodes, for a job whose coordinator may have frozen. A call between sites has two ends, and both count it.
+     * So if all nodes but one say that nothing has crossed, the last is not waited for.
+     */
+    void tallyResumed(String job) {
+        ask(
+                _ -> true,
+                TrafficRequest.newBuilder().setJob(job).build(),
+                account(job).crossSiteBytes() == 0);
+    }
+
+    /**
      * Asks the callees of broken calls for all that they know, and then their callees in turn. Returns false if a row
      * has a gap that it does not name, or one of those nodes does not answer.
      */
@@ -217,19 +234,45 @@ public final class JobTrafficLedger {
 
     /** Returns how many answered. */
     private int ask(Predicate<Member> isAsked, TrafficRequest request) {
+        return ask(isAsked, request, /* mayLeaveOneOut= */ false);
+    }
+
+    private int ask(Predicate<Member> isAsked, TrafficRequest request, boolean mayLeaveOneOut) {
         List<Member> others = limit.members().get().stream()
-                .filter(isAsked.and(node -> !node.equals(network.self()) && mayAnswer(node)))
+                .filter(isAsked.and(node -> !node.equals(network.self())))
                 .toList();
+        List<Member> able = others.stream().filter(this::mayAnswer).toList();
         AtomicInteger answers = new AtomicInteger();
-        TaskGroup.tryEach(
-                List.of(others),
-                network.health().stretch(MAX_REPORT_DELAY),
-                nodes -> network.askEach(
-                        nodes, PeersGrpc.getReportTrafficMethod(), request, MAX_REPORT_DELAY, (node, report) -> {
-                            hear(node, request, report);
-                            answers.incrementAndGet();
-                        }));
+        AtomicBoolean needsAll = new AtomicBoolean(!mayLeaveOneOut);
+        Semaphore steps = new Semaphore(0);
+        BiConsumer<Member, TrafficReport> heard = (node, report) -> {
+            hear(node, request, report);
+            needsAll.compareAndSet(false, hasCrossed(report));
+            if (answers.incrementAndGet() == others.size() - 1 && !needsAll.get()) {
+                steps.release();
+            }
+        };
+        try (TaskGroup asking = new TaskGroup(1)) {
+            asking.start(() -> {
+                try {
+                    network.askEach(able, PeersGrpc.getReportTrafficMethod(), request, MAX_REPORT_DELAY, heard);
+                } catch (TrixelException _) {
+                    // The tally does without the rest.
+                } finally {
+                    steps.release(2);
+                }
+            });
+            var _ = InterruptibleWaits.tryAcquire(steps, network.health().stretch(MAX_REPORT_DELAY))
+                    && InterruptibleWaits.tryAcquire(steps, network.health().stretch(WAIT_FOR_THE_LAST));
+        }
         return answers.get();
+    }
+
+    private static boolean hasCrossed(TrafficReport report) {
+        return Stream.concat(
+                        Stream.of(report.getSent()),
+                        report.getRowsList().stream().map(LedgerRow::getSent))
+                .anyMatch(sent -> UsageCounters.total(sent.getCrossSite()) > 0);
     }
 
     private void hear(Member node, TrafficRequest request, TrafficReport report) {

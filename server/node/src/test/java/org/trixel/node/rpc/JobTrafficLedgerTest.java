@@ -165,6 +165,16 @@ class JobTrafficLedgerTest {
     }
 
     @Test
+    void aResumedJobsTallyFindsWhatAFrozenCoordinatorHadCross() {
+        a1.scanAt(B1, _ -> {});
+        alive.remove(A1);
+
+        a2.ledger.tallyResumed(JOB);
+
+        assertThat(a2.known().getCrossSite().getPartial()).isBetween(10_000L, 10_020L);
+    }
+
+    @Test
     void aReplyThatNobodyReadsIsCounted() {
         b1.reply(JOB, A1, _ -> {});
         assertThat(a2.talliedPartialBytes()).isBetween(10_000L, 10_020L);

@@ -24,7 +24,7 @@ final class FinalTally implements AutoCloseable {
         this.request = request;
         this.traffic = traffic;
         if (request.getIsResumed()) {
-            early.start(traffic::tally);
+            early.start(traffic::tallyResumed);
         }
     }
 
