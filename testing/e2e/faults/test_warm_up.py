@@ -27,8 +27,9 @@ def test_a_node_that_warms_up_is_asked_only_when_it_is_needed(tmp_path, monkeypa
             return report["bytes"]["within_site"]["partial"]
 
         assert bytes_from_others(first) > 0
-        # Without the optimising compiler the warm-up outlasts the test.
-        options = f"-Dtrixel.warmUpBytes=1 -XX:TieredStopAtLevel=1 {os.environ.get('JAVA_TOOL_OPTIONS', '')}"
+        # The first rounds outlast the test.
+        endless = "-Dtrixel.warmUpBytes=1 -Dtrixel.firstWarmUpRounds=1000000 -XX:TieredStopAtLevel=1"
+        options = f"{endless} {os.environ.get('JAVA_TOOL_OPTIONS', '')}"
         monkeypatch.setenv("JAVA_TOOL_OPTIONS", options)
         cluster.kill(*others)
         cluster.start(*others)

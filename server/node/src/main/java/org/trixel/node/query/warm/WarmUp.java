@@ -15,8 +15,9 @@ import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * Runs the {@link SampleJobs} until the JIT has compiled the scanners, which are dozens of times slower before that. It
- * gives way to joining the catalog, to every real scan, and to a load. A node that starts with data meanwhile asks its site's mergers to prefer its twins. A node
- * with little data has only short scans, and does none of this. See {@code journal/decisions/scanner-warm-up.md}.
+ * gives way to joining the catalog, and to a load. A node that starts with data asks its site's mergers to prefer its twins
+ * during the first rounds, which bring most of the gain. All other rounds give way to every real scan. A node with little
+ * data has only short scans, and does none of this. See {@code journal/decisions/scanner-warm-up.md}.
  */
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -38,6 +39,9 @@ public final class WarmUp implements AutoCloseable {
     /** Rounds are slow until the compiler has caught up, so this suits any number of cores. */
     private static final int ROUNDS = 120;
 
+    /** After these, a round takes about twice as long as the last. The property is for tests. */
+    private static final int FIRST_ROUNDS = Integer.getInteger("trixel.firstWarmUpRounds", 12);
+
     /** A node that has been too busy to finish has been warmed by its real scans. */
     private static final Duration MAX_AVOIDED = Duration.ofSeconds(90);
 
@@ -47,10 +51,12 @@ public final class WarmUp implements AutoCloseable {
     private final BooleanSupplier isScanning;
     private final BooleanSupplier hasJoined;
     private final Consumer<Duration> avoidThisNode;
+    private final int firstRounds;
     private final Thread thread;
     private final IdleTimeout beforeLull = new IdleTimeout(LULL);
     private long bytesSeen;
     private boolean wasLoaded;
+    private boolean isAvoided;
 
     /** @param avoidThisNode has the site told for how long, in place of what it was told before */
     public WarmUp(
@@ -60,6 +66,18 @@ public final class WarmUp implements AutoCloseable {
             BooleanSupplier isScanning,
             BooleanSupplier hasJoined,
             Consumer<Duration> avoidThisNode) {
+        this(cpu, memory, bytesStored, isScanning, hasJoined, avoidThisNode, FIRST_ROUNDS);
+    }
+
+    WarmUp(
+            CpuScheduler cpu,
+            MemoryBudget memory,
+            LongSupplier bytesStored,
+            BooleanSupplier isScanning,
+            BooleanSupplier hasJoined,
+            Consumer<Duration> avoidThisNode,
+            int firstRounds) {
+        this.firstRounds = firstRounds;
         this.cpu = cpu;
         this.memory = memory;
         this.bytesStored = bytesStored;
@@ -90,13 +108,11 @@ public final class WarmUp implements AutoCloseable {
             while (isBeingLoaded() || bytesSeen < MIN_BYTES_STORED) {
                 InterruptibleWaits.sleep(LULL.dividedBy(5));
             }
-            rehearse();
         } else {
             avoidThisNode.accept(MAX_AVOIDED);
-            rehearse();
+            isAvoided = firstRounds > 0;
         }
-        // Even if it was not avoided, since this opens the connections that its first large job needs.
-        avoidThisNode.accept(Duration.ZERO);
+        rehearse();
     }
 
     private boolean isBeingLoaded() {
@@ -113,12 +129,19 @@ public final class WarmUp implements AutoCloseable {
     private void rehearse() {
         Stopwatch taken = new Stopwatch();
         SampleJobs jobs = new SampleJobs(step -> {
-            while (isBeingLoaded() || isScanning.getAsBoolean()) {
+            while (isBeingLoaded() || (!isAvoided && isScanning.getAsBoolean())) {
                 InterruptibleWaits.sleep(PAUSE);
             }
             runAsAScan(step);
         });
-        for (int round = 0; round < ROUNDS; round++) {
+        for (int round = 0; round < firstRounds; round++) {
+            jobs.runAll();
+        }
+        isAvoided = false;
+        // Even if it was not avoided, since this opens the connections that its first large job needs.
+        avoidThisNode.accept(Duration.ZERO);
+        LOG.info("The scanners are fit for work, after {} s.", taken.elapsed().toSeconds());
+        for (int round = firstRounds; round < ROUNDS; round++) {
             jobs.runAll();
         }
         LOG.info("The scanners are warm, after {} s.", taken.elapsed().toSeconds());

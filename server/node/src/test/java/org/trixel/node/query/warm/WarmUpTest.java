@@ -75,9 +75,24 @@ class WarmUpTest {
         }
     }
 
+    @Test
+    void theFirstRoundsDoNotWaitForALull() {
+        isScanning.set(true);
+        try (var _ = warmUpWith(1 << 30, 1)) {
+            while (cpu.steps() == 0) {
+                InterruptibleWaits.sleep(Duration.ofMillis(10));
+            }
+            assertThat(notices.peek()).isPositive();
+        }
+    }
+
     private WarmUp warmUpWith(long bytesStored) {
+        return warmUpWith(bytesStored, 0);
+    }
+
+    private WarmUp warmUpWith(long bytesStored, int firstRounds) {
         stored.set(bytesStored);
         JobMemory memory = JobMemory.within(new ParentBudget(1 << 30, () -> 0));
-        return new WarmUp(cpu, memory.scans(), stored::get, isScanning::get, hasJoined::get, notices::add);
+        return new WarmUp(cpu, memory.scans(), stored::get, isScanning::get, hasJoined::get, notices::add, firstRounds);
     }
 }
