@@ -67,7 +67,9 @@ public final class OwnFitness implements AutoCloseable {
         } else if (slowness == 0 && slownessTold > 0) {
             LOG.info("This node is no longer slow.");
         }
-        if (!warmingNow.equals(warmingTold) || slowness != slownessTold || (slowness > 0 && untilRenewal.isOver())) {
+        // A node that starts later has missed the first notice of a warm-up.
+        boolean isDue = (slowness > 0 || !warmingNow.isOver()) && untilRenewal.isOver();
+        if (!warmingNow.equals(warmingTold) || slowness != slownessTold || isDue) {
             warmingTold = warmingNow;
             slownessTold = slowness;
             untilRenewal = new IdleTimeout(RENEWAL);

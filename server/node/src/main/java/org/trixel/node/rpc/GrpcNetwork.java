@@ -445,6 +445,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
+    public boolean isSiteCold() {
+        return siteHealth.isCold(self);
+    }
+
+    @Override
     public void announce(AvoidRequest notice) {
         news.announce(notice);
     }
@@ -464,6 +469,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
             BlockingQueue<Pong> pong = new LinkedBlockingQueue<>();
             var _ = connection(node).ping().thenAccept(pong::add);
             return pong;
+        }
+
+        @Override
+        public boolean saysItIsJoining(Member node) {
+            return isOfInterest(node)
+                    && InterruptibleWaits.join(
+                            connection(node).ping().handle((pong, _) -> pong != null && !pong.getReady()));
         }
 
         @Override
@@ -574,7 +586,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private void ping(Member node) {
         if (gatewaysTo(node).isEmpty()) {
             if (!InterruptibleWaits.join(connection(node).ping()).getReady() && isAtThisSite(node)) {
-                siteHealth.isJoining(node);
+                news.awaitJoining(node);
             }
         } else {
             var _ = call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), FORWARDED_PING_LIMIT);

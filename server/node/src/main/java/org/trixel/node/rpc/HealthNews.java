@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.AvoidRequest;
 import org.trixel.protocol.v1.Empty;
@@ -53,6 +54,9 @@ final class HealthNews {
     /** This node's own pings. */
     interface Pings {
         boolean answersWithin(Member node, Duration time);
+
+        /** False if it does not answer. */
+        boolean saysItIsJoining(Member node);
 
         /** Returns once the node has answered, or has become suspect. */
         void settle(Member node);
@@ -100,6 +104,21 @@ final class HealthNews {
             Thread.startVirtualThread(() -> {
                 if (isSilent(node) && table.hasRoomForSilence()) {
                     report(node);
+                }
+            });
+        }
+    }
+
+    /** For a node of this site that answers before it has joined. It is asked last until it has. This does not wait. */
+    void awaitJoining(Member node) {
+        if (table.beginJoining(node)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    do {
+                        InterruptibleWaits.sleep(BETWEEN_CHECKS);
+                    } while (pings.saysItIsJoining(node));
+                } finally {
+                    table.endJoining(node);
                 }
             });
         }

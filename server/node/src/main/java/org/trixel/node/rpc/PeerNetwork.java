@@ -77,6 +77,11 @@ public interface PeerNetwork {
     /** Has a node pinged that is late, without waiting. If it is silent to a second node too, its site is told. */
     default void doubt(Member member) {}
 
+    /** Whether most of this site's nodes are warming up, as after they have all been restarted. */
+    default boolean isSiteCold() {
+        return false;
+    }
+
     /** Tells this node's site for how long to ask it last, and waits for that. */
     default void announce(AvoidRequest notice) {}
 

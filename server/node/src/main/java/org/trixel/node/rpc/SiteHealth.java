@@ -2,6 +2,7 @@ package org.trixel.node.rpc;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,21 +12,22 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.AvoidRequest;
 
 /**
- * This node's copy of its site's table of {@link Fitness}, which {@link HealthNews} fills. That a node is warming up
- * or stopping is a fact. That it is silent or slow is a <em>verdict</em>, which may be wrong, or true of all. So as in
+ * This node's copy of its site's table of {@link Fitness}, which {@link HealthNews} fills. That a node is joining,
+ * warming up or stopping is a fact. That it is silent or slow is a <em>verdict</em>, which may be wrong, or true of all. So as in
  * outlier ejection, verdicts count against a fifth of the site at most, and every copy picks the same nodes. See {@code
  * journal/decisions/site-health.md}. Thread-safe.
  */
 final class SiteHealth {
     private static final int NODES_A_VERDICT = 5;
 
-    /** About what a start takes on one core. */
-    private static final Duration JOINING = Duration.ofSeconds(10);
-
     /** What a node has said of itself. It lapses, since the node may die, or its next word be lost. */
     private record Notice(Member node, AvoidRequest said, IdleTimeout lease) {
         boolean isVerdict() {
             return said.getSlowness() > 0 && !lease.isOver();
+        }
+
+        boolean isWarming() {
+            return said.getSlowness() == 0 && !said.getIsStopping() && !lease.isOver();
         }
     }
 
@@ -36,6 +38,7 @@ final class SiteHealth {
 
     private final IntSupplier siteSize;
     private final Map<Member, Notice> notices = new ConcurrentHashMap<>();
+    private final Set<Member> joining = ConcurrentHashMap.newKeySet();
     private final Set<Member> silent = ConcurrentHashMap.newKeySet();
 
     SiteHealth(IntSupplier siteSize) {
@@ -50,6 +53,9 @@ final class SiteHealth {
             if (before < maxVerdicts()) {
                 return Fitness.DOWN;
             }
+        }
+        if (joining.contains(node)) {
+            return Fitness.SLOW;
         }
         Notice notice = notices.get(node);
         if (notice == null) {
@@ -83,13 +89,25 @@ final class SiteHealth {
         notices.put(node, new Notice(node, said, new IdleTimeout(Duration.ofMillis(said.getMillis()))));
     }
 
-    /** For a node that answers again, but has not yet joined the catalog. Its own word, if it has given any, stands. */
-    void isJoining(Member node) {
-        AvoidRequest said = AvoidRequest.newBuilder().setMillis(JOINING.toMillis()).build();
-        notices.merge(
-                node,
-                new Notice(node, said, new IdleTimeout(JOINING)),
-                (old, fresh) -> old.lease.isOver() || old.said.getIsStopping() ? fresh : old);
+    /**
+     * Whether so many nodes are warming up that their twins cannot stand in. Notices take seconds to go round a cold site,
+     * so a node that is warming up itself goes by the first other that it hears of.
+     */
+    boolean isCold(Member self) {
+        List<Member> warming = notices.values().stream()
+                .filter(Notice::isWarming)
+                .map(Notice::node)
+                .toList();
+        return warming.size() > 1 && (2 * warming.size() > siteSize.getAsInt() || warming.contains(self));
+    }
+
+    /** For a node that answers, but has not yet joined the catalog. Returns whether that is news. */
+    boolean beginJoining(Member node) {
+        return joining.add(node);
+    }
+
+    void endJoining(Member node) {
+        joining.remove(node);
     }
 
     boolean hasRoomForSilence() {

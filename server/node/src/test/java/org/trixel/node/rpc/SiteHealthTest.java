@@ -51,14 +51,34 @@ class SiteHealthTest {
     }
 
     @Test
-    void aNodeThatIsJoiningIsSlowUntilItSaysOtherwise() {
+    void aNodeThatIsJoiningIsSlowUntilItHasJoined() {
         Member node = site(1).getFirst();
         SiteHealth table = new SiteHealth(() -> 5);
-        table.heard(node, forAnHour().setIsStopping(true).build());
-        table.isJoining(node);
+        assertThat(table.beginJoining(node)).isTrue();
+        assertThat(table.beginJoining(node)).isFalse();
         assertThat(table.fitnessOf(node)).isEqualTo(Fitness.SLOW);
-        table.heard(node, AvoidRequest.getDefaultInstance());
+        table.endJoining(node);
         assertThat(table.fitnessOf(node)).isEqualTo(Fitness.SERVING);
+    }
+
+    @Test
+    void aSiteIsColdWhileMostOfItWarmsUpOrThisNodeAndAnotherDo() {
+        List<Member> site = site(6);
+        SiteHealth table = new SiteHealth(site::size);
+        table.heard(site.get(0), forAnHour().build());
+        table.heard(site.get(1), forAnHour().setIsStopping(true).build());
+        table.heard(site.get(2), forAnHour().setSlowness(5).build());
+        assertThat(site).noneMatch(table::isCold);
+
+        table.heard(site.get(1), forAnHour().build());
+        table.heard(site.get(2), forAnHour().build());
+        assertThat(site).filteredOn(table::isCold).isEqualTo(site.subList(0, 3));
+
+        table.heard(site.get(3), forAnHour().build());
+        assertThat(site).allMatch(table::isCold);
+
+        site.forEach(node -> table.heard(node, AvoidRequest.getDefaultInstance()));
+        assertThat(site).noneMatch(table::isCold);
     }
 
     @Test

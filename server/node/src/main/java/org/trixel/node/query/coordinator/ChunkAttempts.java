@@ -26,7 +26,8 @@ import org.trixel.protocol.v1.Obstacle;
 /**
  * Hedged requests for one chunk. The first attempt goes down the list of mergers, and may wait for tiles. Whenever its
  * merger is late, is down or gets nowhere, another node of this site tries beside it, one at a time and ever more seldom.
- * Such a hedge waits for no tile. Whichever sends all of the chunk wins.
+ * If this site lacks the tiles, a late merger's own neighbours take every other turn. A hedge waits for no tile.
+ * Whichever sends all of the chunk wins.
  */
 final class ChunkAttempts {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
@@ -44,6 +45,7 @@ final class ChunkAttempts {
     private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
     private volatile Member first;
     private volatile MergerPlacement.Terms terms = MergerPlacement.Terms.WITHIN_SITE;
+    private volatile boolean hasAskedHere;
     private IdleTimeout pause = new IdleTimeout(Duration.ZERO);
     private int hedges;
 
@@ -59,6 +61,7 @@ final class ChunkAttempts {
 
     /** For the first attempt, before each of its calls. */
     void firstAsks(Member merger, MergerPlacement.Terms ofAHedge) {
+        hasAskedHere |= network.isAtThisSite(merger);
         first = merger;
         terms = ofAHedge;
     }
@@ -71,10 +74,11 @@ final class ChunkAttempts {
      */
     void race(Runnable firstAttempt, BooleanSupplier isLate, BiPredicate<Member, MergerPlacement.Terms> hedge) {
         try (TaskGroup attempts = new TaskGroup(Integer.MAX_VALUE)) {
-            attempts.start(() -> attempt(/* isHedge= */ false, () -> {
-                firstAttempt.run();
-                return true;
-            }));
+            attempts.start(() -> attempt(
+                    /* isHedge= */ false, () -> {
+                        firstAttempt.run();
+                        return true;
+                    }));
             Optional<RuntimeException> lack = Optional.empty();
             boolean isHedged = false;
             while (true) {
@@ -92,7 +96,7 @@ final class ChunkAttempts {
                     throw lack.get();
                 }
                 if (!isHedged && pause.isOver() && (isLate.getAsBoolean() || isFirstDown() || getsNowhere())) {
-                    Optional<Member> merger = nextMerger();
+                    Optional<Member> merger = nextMerger(isLate.getAsBoolean());
                     merger.ifPresent(node ->
                             attempts.start(() -> attempt(/* isHedge= */ true, () -> hedge.test(node, terms))));
                     isHedged = merger.isPresent();
@@ -139,19 +143,22 @@ final class ChunkAttempts {
                 && watch.obstacle().map(Obstacle::getIsData).orElse(true);
     }
 
-    private Optional<Member> nextMerger() {
-        List<Member> able = network.fittestOf(
-                Stream.of(owners, network.peersAt(network.self().site()), List.of(network.self()))
-                        .flatMap(List::stream)
-                        .filter(network::isAtThisSite)
-                        .distinct()
-                        .filter(node -> !node.equals(first) && !network.isSuspect(node))
-                        .toList());
+    private Optional<Member> nextMerger(boolean isLate) {
+        List<Member> beside = isLate && hasAskedHere && hedges % 2 == 0 ? ableAt(first.site()) : List.of();
+        List<Member> able = beside.isEmpty() ? ableAt(network.self().site()) : beside;
         if (able.isEmpty()) {
             return Optional.empty();
         }
         pause = new IdleTimeout(standstill.multipliedBy(hedges + 1));
         return Optional.of(able.get(Math.floorMod(owners.indexOf(first) + hedges++, able.size())));
+    }
+
+    private List<Member> ableAt(String site) {
+        return network.fittestOf(Stream.of(owners, network.peersAt(site), List.of(network.self()))
+                .flatMap(List::stream)
+                .distinct()
+                .filter(node -> node.site().equals(site) && !node.equals(first) && !network.isSuspect(node))
+                .toList());
     }
 
     /**

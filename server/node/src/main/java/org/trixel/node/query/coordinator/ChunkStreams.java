@@ -193,7 +193,8 @@ record ChunkStreams(
     }
 
     private IntSupplier windowFor(JobPlan plan, int calls) {
-        return () -> ChunkWindow.sizeFor(siteCores(), rivalsOf(plan), calls);
+        return ChunkWindow.closedWhile(
+                network::isSiteCold, shareOf(plan), () -> ChunkWindow.sizeFor(siteCores(), rivalsOf(plan), calls));
     }
 
     private ResultPath pathOf(JobPlan plan) {

@@ -2,7 +2,10 @@ package org.trixel.node.query.coordinator;
 
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
@@ -17,6 +20,8 @@ final class ChunkWindow {
 
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration MAX_WAIT_FOR_WARMTH = Duration.ofMinutes(1);
+
     private final IntSupplier size;
     private final Semaphore left = new Semaphore(0);
     private int underWay;
@@ -30,6 +35,21 @@ final class ChunkWindow {
         return largeJobs < SiteOffload.BUSY
                 ? Integer.MAX_VALUE
                 : Math.ceilDiv(Math.max(MIN_CHUNKS, Math.ceilDiv(siteCores, largeJobs)), calls);
+    }
+
+    /**
+     * A large job begins no chunk while its site is cold. It would run many times slower, and keep the site from warming up
+     * and from serving small jobs. The wait counts as the job's progress.
+     */
+    static IntSupplier closedWhile(BooleanSupplier isSiteCold, JobShare job, IntSupplier size) {
+        IdleTimeout patience = new IdleTimeout(MAX_WAIT_FOR_WARMTH);
+        return () -> {
+            if (job.isSmall() || patience.isOver() || !isSiteCold.getAsBoolean()) {
+                return size.getAsInt();
+            }
+            job.advanced();
+            return 0;
+        };
     }
 
     void enter() {

@@ -1,7 +1,5 @@
 package org.trixel.node.query.coordinator;
 
-import org.trixel.protocol.rpc.Stopwatch;
-import org.trixel.node.rpc.Fitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.auth.AccessRole.PEER;
@@ -16,15 +14,20 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ChunkDone;
@@ -178,6 +181,10 @@ class ChunkDispatcherTest {
         FakeNetwork network = new FakeNetwork();
         network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, replies) -> {
             if (!request.getSkipCache()) {
+                // It waits for memory, which is no standstill.
+                replies.accept(JobFrame.newBuilder()
+                        .setProgress(Progress.newBuilder().setObstacle(Obstacle.getDefaultInstance()))
+                        .build());
                 Threads.until(() -> network.doubted.contains(A2));
                 network.fitness.put(A2, Fitness.DOWN);
                 InterruptibleWaits.sleep(Duration.ofDays(1));
@@ -187,7 +194,6 @@ class ChunkDispatcherTest {
         List<JobFrame> frames = new CopyOnWriteArrayList<>();
         MergerPlacement placement =
                 new MergerPlacement(network.self(), List.of(A2, network.self()), Optional.empty(), Optional::empty);
-        Stopwatch taken = new Stopwatch();
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
                 .mergeAll(
@@ -195,8 +201,42 @@ class ChunkDispatcherTest {
                         MergeRequest.newBuilder().setTimeoutMillis(60_000).build(),
                         _ -> frames::add);
 
-        assertThat(frames).containsExactly(DONE);
-        assertThat(taken.elapsed()).as("sooner than for a standstill").isLessThan(Duration.ofSeconds(4));
+        assertThat(frames).endsWith(DONE).containsOnlyOnce(DONE);
+    }
+
+    @Test
+    @Timeout(60)
+    void aLateMergerAtTheOnlySiteWithTheTilesIsHedgedThere() {
+        ChunkAttempts attempts = new ChunkAttempts(new FakeNetwork(), List.of(A2), new ChunkWatch(), Duration.ZERO);
+        AtomicBoolean hasMovedOn = new AtomicBoolean();
+        List<Member> hedged = new CopyOnWriteArrayList<>();
+
+        attempts.race(
+                () -> {
+                    attempts.firstAsks(A2, MergerPlacement.Terms.WITHIN_SITE);
+                    attempts.firstAsks(B1, MergerPlacement.Terms.WITHIN_SITE);
+                    hasMovedOn.set(true);
+                    InterruptibleWaits.sleep(Duration.ofDays(1));
+                },
+                hasMovedOn::get,
+                (merger, _) -> hedged.add(merger));
+
+        assertThat(hedged).containsExactly(B2);
+    }
+
+    @Test
+    void onlyALargeJobWaitsWhileItsSiteIsColdAndThatIsProgress() {
+        AtomicBoolean isCold = new AtomicBoolean(true);
+        JobShare large = new JobShare("user", Long.MAX_VALUE);
+        IntSupplier window = ChunkWindow.closedWhile(isCold::get, large, () -> 5);
+
+        assertThat(ChunkWindow.closedWhile(isCold::get, new JobShare("user", 1), () -> 5)
+                        .getAsInt())
+                .isEqualTo(5);
+        assertThat(window.getAsInt()).isZero();
+        assertThat(large.steps()).isPositive();
+        isCold.set(false);
+        assertThat(window.getAsInt()).isEqualTo(5);
     }
 
     @Test
