@@ -44,3 +44,18 @@ That is one run on a shared machine, without large jobs. The three changes were 
 With ten frozen nodes listed first, on an overloaded machine, `result --timeout 10s` took 26 s. No live node had the catalog, so the search waited out every frozen node's ping, for up to 10 s.
 The layout then counted as progress, and the node waited for the whole timeout. The search now settles for a lesser node 2.5 s after it has asked the last.
 A layout is progress only if it confirms the job, and once a node has named an obstacle, time that was lost before its try comes off the grace.
+
+## A late job moves to a neighbour
+
+A job whose node froze still took over 2 s: 0.5 s until the ping, 1 s until that was silent, 0.2 s of search, a pause of 0.2 s, and up to 2 s while the next node's tally waited for the frozen one.
+
+| option | verdict |
+|---|---|
+| Send the job to a second node too, and take the first to answer. | Not built. Two streams would feed one sink, and a job that is only slow would be computed twice, just when the site is busy. |
+| Shorter times for all. | No. A cold command or a cold node often takes 0.3 s over a ping. |
+| **Hedge the ping, by what this client has seen.** | Chosen. The longest wait for a first reply among its last eight jobs says when to ping, and how long the ping may take. It moves only within the site, only once in 2 s, and only if a neighbour answers first. |
+
+A command has run no eight jobs, and keeps the old times, less the pause. The move is the one that a client makes from an overloaded node.
+
+The resumed job's tally no longer waits for the last node if all others say that nothing has crossed between sites. A call between sites has two ends, so a frozen node cannot be the only one to know of it,
+unless its request was never answered. With two nodes missing, or any crossing, it waits as before. The limit's own tallies are unchanged.

@@ -37,3 +37,26 @@ A round took 4 s at first, 0.5 s after 18 rounds, and about 0.1 s from the 60th 
 - The `nearest` job searched only in the first round, and then found its matches in the cache. Its distance now changes every third round.
 - **It starved a load on 180 one-core machines.** A lull was 2 s without work in the scheduler, or else two minutes had passed. But storing pieces needs no turn on a core, so nearly all nodes warmed up in the middle of the load, on half of their core.
   Now a node is busy while what it stores grows by over 4 MiB in 10 s, the warm-up pauses for that too, and nothing forces it to begin.
+
+## Back at work sooner, and a cold site
+
+On 180 one-core machines a restarted node took 37 s to warm up when idle, and 197 s under load, since it paused for every scan. After all were restarted, the small jobs' p99 in the second minute was 6 to 14 s.
+
+These are processor seconds of the sample jobs alone, in one JVM that has a node's options and cache and counts one processor. Each column is one run on a shared machine.
+
+| after round | that round's ms | seconds so far | with compiling in the foreground: ms; seconds | with 30 steps for 110: seconds |
+|---|---|---|---|---|
+| Cutting the samples | | 5.7 | 6.6 | 4.0 |
+| 1 | 1,494 | 10.3 | 1,586; 14.6 | 8.6 |
+| 6 | 315 | 15.6 | 339; 21.1 | 13.2 |
+| 12 | 250 | 20.0 | 168; 24.1 | 16.2 |
+| 30 | 197 | 28.5 | 142; 29.5 | 23.4 |
+| 60 | 130 | 38.9 | 156; 35.5 | 31.2 |
+| 120 | 128 | 48.9 | | |
+
+- **The node is spared for 12 rounds, not 120,** and those do not pause for scans. The scheduler lets small jobs go first anyway. That takes 0.41 of the processor time, and leaves scans at up to twice their final cost.
+- **The target of 10 s is missed.** Of the 20 s, 12 are the compilers', and one round already costs 10. We guessed that smaller samples would halve it. They saved a fifth, and were not kept, since the loops then see only short runs of steps.
+  What is left to try is to store the samples in the build, which saves the cutting, and to warm the main job alone first.
+- **Large jobs wait while their site is cold.** On one core the compilers outrank small jobs ([why](thread-priorities.md)), so whatever makes them work late delays those. The wait is for each chunk (`ChunkWindow`), and not in the `JobQueue`:
+  notices take seconds to go round a cold site, and by then every large job would have had its turn. It ends after a minute, and counts as progress. A lone node never waits.
+  **Its gain is not measured,** since that takes machines with one real core.
