@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -59,6 +60,7 @@ final class ChunkDispatcher {
     private final AtomicLong longestNanos = new AtomicLong(-1);
 
     private Collection<String> otherSites = List.of();
+    private Predicate<String> isIdle = _ -> false;
     private double remoteShare;
     private boolean areKept;
     private boolean isStripe;
@@ -82,8 +84,9 @@ final class ChunkDispatcher {
      *
      * @param areKept whether owners keep their chunks, and so must be the ones to ask those sites
      */
-    ChunkDispatcher sharedWith(Collection<String> sites, double share, boolean areKept) {
+    ChunkDispatcher sharedWith(Collection<String> sites, Predicate<String> isIdle, double share, boolean areKept) {
         otherSites = sites;
+        this.isIdle = isIdle;
         this.areKept = areKept;
         remoteShare = share;
         return this;
@@ -173,7 +176,7 @@ final class ChunkDispatcher {
     private void invite(ChunkSlots slots, ChunkSelection chunks) {
         long maxChunks = chunksOfAnotherSite(chunks);
         if (maxChunks > 0) {
-            otherSites.forEach(site -> slots.invite(network, site, maxChunks));
+            otherSites.forEach(site -> slots.invite(network, site, isIdle, maxChunks));
         }
     }
 

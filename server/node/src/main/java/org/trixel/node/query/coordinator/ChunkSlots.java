@@ -6,25 +6,20 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.ClientsGrpc;
-import org.trixel.protocol.v1.Empty;
-import org.trixel.protocol.v1.Pong;
 
 /**
  * Bounds how many of a call's chunks are under way at each site. Whichever site finishes one gets the next, so a slow
- * site or link gets few. Another site takes part only once a node there has said that it is idle, and only up to its
+ * site or link gets few. Another site takes part only once the {@link SiteChooser} has found it idle, and only up to its
  * share. One thread takes slots, and any may free them.
  */
 final class ChunkSlots implements AutoCloseable {
-    /** The job itself may be one. */
-    private static final int MAX_JOBS_WAITING_IF_IDLE = 1;
-
     /**
      * @param merger at another site. Empty for this one, whose chunks go to their owners
      * @param chunksLeft of its site's share
@@ -43,12 +38,10 @@ final class ChunkSlots implements AutoCloseable {
     }
 
     /** Returns at once. */
-    void invite(PeerNetwork network, String site, long maxChunks) {
+    void invite(PeerNetwork network, String site, Predicate<String> isIdle, long maxChunks) {
         AtomicLong chunksLeft = new AtomicLong(maxChunks);
         var _ = pings.compute(() -> {
-            if (mergerOf(0, network.peersAt(site))
-                    .filter(node -> isIdle(network, node))
-                    .isPresent()) {
+            if (isIdle.test(site)) {
                 areShared = true;
                 IntStream.range(0, slotsElsewhere)
                         .forEach(slot ->
@@ -63,11 +56,6 @@ final class ChunkSlots implements AutoCloseable {
         return gateways.isEmpty()
                 ? Optional.empty()
                 : Optional.of(gateways.get(slot * gateways.size() / slotsElsewhere));
-    }
-
-    private static boolean isIdle(PeerNetwork network, Member node) {
-        Pong pong = network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance());
-        return pong.getReady() && !pong.getLacksCatalog() && pong.getLargeJobsWaiting() <= MAX_JOBS_WAITING_IF_IDLE;
     }
 
     /** Whether any other site takes part. */

@@ -36,7 +36,7 @@ record ChunkStreams(
         JobLimits limits,
         JobLeaseRenewer leases,
         JobQueue queue,
-        SiteOffload siteOffload,
+        SiteChooser siteChooser,
         NearLimitPolicy nearLimit,
         MemoryPool relays) {
     /** The most that is buffered for one call to a merger, in blocks that the client has not yet taken. */
@@ -184,12 +184,15 @@ record ChunkStreams(
                                         plan, catalog.federation().sites())
                                 : _ -> "")
                 .sharedWith(
-                        otherSites, pathOf(plan).remoteShare(), plan.record().getDetached());
+                        otherSites,
+                        siteChooser::isIdle,
+                        pathOf(plan).remoteShare(),
+                        plan.record().getDetached());
     }
 
     /** A small job overtakes the large ones, so for it the site is never busy. */
     private int rivalsOf(JobPlan plan) {
-        return shareOf(plan).isSmall() ? 0 : siteOffload.largeJobsHere();
+        return shareOf(plan).isSmall() ? 0 : siteChooser.largeJobsHere();
     }
 
     private IntSupplier windowFor(JobPlan plan, int calls) {
@@ -216,7 +219,7 @@ record ChunkStreams(
     }
 
     private MergerPlacement placement(JobPlan plan, boolean isResumed) {
-        return MergerPlacement.of(plan, isResumed, network, catalog, limits, siteOffload, nearLimit);
+        return MergerPlacement.of(plan, isResumed, network, catalog, limits, siteChooser, nearLimit);
     }
 
     static JobShare shareOf(JobPlan plan) {

@@ -32,7 +32,7 @@ final class ChunkWindow {
 
     /** @param calls how many share the job's chunks */
     static int sizeFor(int siteCores, int largeJobs, int calls) {
-        return largeJobs < SiteOffload.BUSY
+        return largeJobs < SiteChooser.BUSY
                 ? Integer.MAX_VALUE
                 : Math.ceilDiv(Math.max(MIN_CHUNKS, Math.ceilDiv(siteCores, largeJobs)), calls);
     }

@@ -47,14 +47,14 @@ public final class CoordinatorRole implements AutoCloseable {
         queue = new JobQueue(cpu.cores());
         leases = new JobLeaseRenewer(catalog.retention());
         admission = new JobAdmission(network, catalog, plans, planMemory, limits);
-        SiteOffload siteOffload = new SiteOffload(
+        SiteChooser siteChooser = new SiteChooser(
                 network,
                 () -> catalog.view().federation().members(),
                 cpu::largeJobsUnderWay,
                 limits,
                 task -> Thread.startVirtualThread(task));
         coordinator = new JobCoordinator(
-                network, catalog.view(), admission, limits, leases, queue, siteOffload, memory.relays());
+                network, catalog.view(), admission, limits, leases, queue, siteChooser, memory.relays());
         calls = new JobCalls(catalog, coordinator, new OpenReads(catalog));
         submitted = new SubmittedJobs(network, catalog, plans, coordinator);
     }

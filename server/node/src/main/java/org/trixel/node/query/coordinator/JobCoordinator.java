@@ -78,7 +78,7 @@ public final class JobCoordinator {
             JobLimits limits,
             JobLeaseRenewer leases,
             JobQueue queue,
-            SiteOffload siteOffload,
+            SiteChooser siteChooser,
             MemoryPool relays) {
         this.network = network;
         this.catalog = catalog;
@@ -86,7 +86,7 @@ public final class JobCoordinator {
         this.queue = queue;
         states = new JobStates(catalog::index);
         gate = new JobGate(Runtime.getRuntime().availableProcessors(), network.health());
-        streams = new ChunkStreams(network, catalog, limits, leases, queue, siteOffload, admission.nearLimit(), relays);
+        streams = new ChunkStreams(network, catalog, limits, leases, queue, siteChooser, admission.nearLimit(), relays);
     }
 
     /** Confirms a job and returns its snapshot. A detached job is then computed ahead, in the background. */

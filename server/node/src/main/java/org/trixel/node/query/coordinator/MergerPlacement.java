@@ -76,7 +76,7 @@ record MergerPlacement(
             PeerNetwork network,
             CatalogView catalog,
             JobLimits limits,
-            SiteOffload offload,
+            SiteChooser offload,
             NearLimitPolicy nearLimit) {
         Member self = network.self();
         Federation federation = catalog.federation();

@@ -41,7 +41,7 @@ public record ResultPath(boolean packs, boolean hasStripes, double remoteShare) 
 
     /** At a busy site a job gets only its share of the cores, so one node can pass on as many times more. */
     public static boolean stripesPayAmong(int largeJobs, CostEstimate job) {
-        return largeJobs < SiteOffload.BUSY || job.resultBytes() / largeJobs >= MIN_BYTES_FOR_STRIPES;
+        return largeJobs < SiteChooser.BUSY || job.resultBytes() / largeJobs >= MIN_BYTES_FOR_STRIPES;
     }
 
     /** A site's share is that at which it and its link take as long as this site does for the rest. */

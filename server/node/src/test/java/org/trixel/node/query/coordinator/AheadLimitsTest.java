@@ -103,7 +103,7 @@ class AheadLimitsTest {
                     JobLimits.DEFAULT,
                     running,
                     new JobQueue(1),
-                    new SiteOffload(network, List::of, () -> 0, JobLimits.DEFAULT, Runnable::run),
+                    new SiteChooser(network, List::of, () -> 0, JobLimits.DEFAULT, Runnable::run),
                     memory.relays());
 
             for (int job = 0; job < 60; job++) {

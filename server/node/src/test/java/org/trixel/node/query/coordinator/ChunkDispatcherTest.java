@@ -31,13 +31,11 @@ import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ChunkDone;
-import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.Obstacle;
 import org.trixel.protocol.v1.PeersGrpc;
-import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Progress;
 
 class ChunkDispatcherTest {
@@ -55,10 +53,6 @@ class ChunkDispatcherTest {
         FakeNetwork network = new FakeNetwork();
         CountDownLatch othersHang = new CountDownLatch(2);
         Set<Integer> mergedHere = ConcurrentHashMap.newKeySet();
-        network.routes.unary(
-                ClientsGrpc.getPingMethod(),
-                PEER,
-                _ -> Pong.newBuilder().setReady(true).build());
         network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, _) -> {
             if (request.getStayAtSite()) {
                 othersHang.countDown();
@@ -71,7 +65,7 @@ class ChunkDispatcherTest {
                 new MergerPlacement(network.self(), List.of(network.self()), Optional.empty(), Optional::empty);
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
-                .sharedWith(List.of("b", "c"), 0.5, /* areKept= */ false)
+                .sharedWith(List.of("b", "c"), _ -> true, 0.5, /* areKept= */ false)
                 .mergeAll(
                         new ChunkSelection(FetchRequest.getDefaultInstance(), 6),
                         MergeRequest.getDefaultInstance(),
@@ -85,10 +79,6 @@ class ChunkDispatcherTest {
     void thisSiteLeavesTheOthersTheirShareThoughItHasRoomForAllChunks() {
         FakeNetwork network = new FakeNetwork();
         CountDownLatch othersHaveTheirs = new CountDownLatch(2);
-        network.routes.unary(
-                ClientsGrpc.getPingMethod(),
-                PEER,
-                _ -> Pong.newBuilder().setReady(true).build());
         network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, _) -> {
             if (request.getStayAtSite()) {
                 othersHaveTheirs.countDown();
@@ -99,7 +89,7 @@ class ChunkDispatcherTest {
                 new MergerPlacement(network.self(), List.of(network.self(), A2), Optional.empty(), Optional::empty);
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
-                .sharedWith(List.of("b", "c"), 0.5, /* areKept= */ false)
+                .sharedWith(List.of("b", "c"), _ -> true, 0.5, /* areKept= */ false)
                 .mergeAll(
                         new ChunkSelection(FetchRequest.getDefaultInstance(), 3),
                         MergeRequest.getDefaultInstance(),

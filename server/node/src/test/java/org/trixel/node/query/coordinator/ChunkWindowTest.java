@@ -14,7 +14,7 @@ class ChunkWindowTest {
     @Test
     void theJobsOfABusySiteDivideAboutOneChunkForEachCore() {
         assertThat(ChunkWindow.sizeFor(60, 1, 1)).isEqualTo(Integer.MAX_VALUE);
-        for (int jobs = SiteOffload.BUSY; jobs <= 100; jobs++) {
+        for (int jobs = SiteChooser.BUSY; jobs <= 100; jobs++) {
             assertThat(jobs * ChunkWindow.sizeFor(60, jobs, 1)).isBetween(60, Math.max(90, 2 * jobs));
         }
         assertThat(ChunkWindow.sizeFor(1, 10_000, StripePlan.MAX_STRIPES)).isEqualTo(1);

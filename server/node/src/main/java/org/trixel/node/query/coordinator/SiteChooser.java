@@ -19,14 +19,17 @@ import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
 
 /**
- * Load balancing between sites: when this site is busy, it finds a merger at a quieter site for a chunk of a large job.
- * That merger has the tiles scanned at its own site, so only the finished chunk crosses the link. A site's load is the
- * number of large jobs that take turns at one of its nodes, learnt by pinging it. One node can stand for its site,
- * since large jobs spread over all of a site's nodes. Thread-safe.
+ * Load balancing between sites: it says which other site may compute a chunk of a large job. An idle site takes a share of
+ * a long job, and a much quieter one takes chunks off a site that is busy. Its merger has the tiles scanned there, so only
+ * the finished chunk crosses the link. A site's load is the number of large jobs that take turns at one of its nodes,
+ * learnt by pinging it. One node can stand for its site, since large jobs spread over all of a site's nodes. Thread-safe.
  */
-public final class SiteOffload {
+public final class SiteChooser {
     /** Large jobs under way. Below this a site is not busy, and asks no other. */
     static final int BUSY = 4;
+
+    /** The job itself may be one. */
+    private static final int MAX_JOBS_IF_IDLE = 1;
 
     /** A result that costs fewer cells than this for each byte is computed here faster than it crosses a link. */
     private static final int MIN_CELLS_A_BYTE = 100;
@@ -45,7 +48,7 @@ public final class SiteOffload {
     private final Stopwatch sinceAsking = new Stopwatch();
     private int rounds;
 
-    public SiteOffload(
+    public SiteChooser(
             PeerNetwork network,
             Supplier<List<Member>> members,
             IntSupplier ownQueue,
@@ -60,6 +63,15 @@ public final class SiteOffload {
 
     int largeJobsHere() {
         return ownQueue.getAsInt();
+    }
+
+    /** Waits for the site's answer. */
+    boolean isIdle(String site) {
+        return network.peersAt(site).stream()
+                .findFirst()
+                .flatMap(this::ask)
+                .filter(pong -> pong.getLargeJobsWaiting() <= MAX_JOBS_IF_IDLE)
+                .isPresent();
     }
 
     /**
@@ -103,18 +115,22 @@ public final class SiteOffload {
         far.stream().map(Member::site).distinct().forEach(site -> {
             List<Member> nodes =
                     far.stream().filter(node -> node.site().equals(site)).toList();
-            background.execute(() -> ask(nodes.get(Math.floorMod(turn, nodes.size()))));
+            background.execute(() -> {
+                Member node = nodes.get(Math.floorMod(turn, nodes.size()));
+                ask(node)
+                        .filter(pong -> !pong.getIsAskedLast())
+                        .ifPresent(pong -> note(new Offer(node, pong.getLargeJobsWaiting(), new Stopwatch())));
+            });
         });
     }
 
-    private void ask(Member node) {
+    /** Empty if it cannot take work now. What its site said last then grows too old by itself. */
+    private Optional<Pong> ask(Member node) {
         try {
-            Pong pong = network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance());
-            if (pong.getReady() && !pong.getIsAskedLast()) {
-                note(new Offer(node, pong.getLargeJobsWaiting(), new Stopwatch()));
-            }
+            return Optional.of(network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()))
+                    .filter(pong -> pong.getReady() && !pong.getLacksCatalog());
         } catch (TrixelException _) {
-            // What its site said last grows too old by itself.
+            return Optional.empty();
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -29,13 +30,13 @@ import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 
-class SiteOffloadTest {
+class SiteChooserTest {
     private static final CostEstimate HEAVY = estimate(10_000_000_000L, 1_000_000, 0);
 
     private final FakeNetwork network = new FakeNetwork();
     private int pings;
 
-    private SiteOffload spill(int ownQueue, int farQueue, JobLimits limits) {
+    private SiteChooser spill(int ownQueue, int farQueue, JobLimits limits) {
         network.routes.unary(ClientsGrpc.getPingMethod(), CLIENT, _ -> {
             pings++;
             return Pong.newBuilder()
@@ -43,23 +44,29 @@ class SiteOffloadTest {
                     .setLargeJobsWaiting(farQueue)
                     .build();
         });
-        return new SiteOffload(network, () -> List.of(A1, A2, B1), () -> ownQueue, limits, Runnable::run);
+        return new SiteChooser(network, () -> List.of(A1, A2, B1), () -> ownQueue, limits, Runnable::run);
     }
 
     @Test
-    void aBusySiteOffloadsToAQuietOneButNotEverything() {
-        SiteOffload siteOffload = spill(10, 0, JobLimits.DEFAULT);
+    void aBusySiteChoosersToAQuietOneButNotEverything() {
+        SiteChooser siteChooser = spill(10, 0, JobLimits.DEFAULT);
         List<Optional<Member>> mergers =
-                Stream.generate(() -> siteOffload.mergerFor(HEAVY)).limit(100).toList();
+                Stream.generate(() -> siteChooser.mergerFor(HEAVY)).limit(100).toList();
         assertThat(mergers.getFirst()).contains(B1);
         assertThat(mergers.stream().flatMap(Optional::stream)).containsOnly(B1).hasSizeLessThanOrEqualTo(5 * pings);
     }
 
     @Test
     void aQuietSiteDoesNotEvenAsk() {
-        assertThat(spill(SiteOffload.BUSY - 1, 0, JobLimits.DEFAULT).mergerFor(HEAVY))
+        assertThat(spill(SiteChooser.BUSY - 1, 0, JobLimits.DEFAULT).mergerFor(HEAVY))
                 .isEmpty();
         assertThat(pings).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aSiteIsIdleWithOneLargeJobAtMost(int jobs) {
+        assertThat(spill(0, jobs, JobLimits.DEFAULT).isIdle("b")).isEqualTo(jobs <= 1);
     }
 
     @Test
