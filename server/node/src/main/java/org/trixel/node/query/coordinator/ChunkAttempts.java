@@ -9,6 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -26,7 +27,7 @@ import org.trixel.protocol.v1.Obstacle;
 /**
  * Hedged requests for one chunk. The first attempt goes down the list of mergers, and may wait for tiles. Whenever its
  * merger is late, is down or gets nowhere, another node of this site tries beside it, one at a time and ever more seldom.
- * If this site lacks the tiles, a late merger's own neighbours take every other turn. A hedge waits for no tile.
+ * If this site lacks the tiles, a very late merger's own neighbours take every other turn. A hedge waits for no tile.
  * Whichever sends all of the chunk wins.
  */
 final class ChunkAttempts {
@@ -34,6 +35,9 @@ final class ChunkAttempts {
     private static final Duration QUIET = Duration.ofMillis(200);
     private static final Duration STANDSTILL = Duration.ofSeconds(4);
     private static final Duration PING_LIMIT = Duration.ofSeconds(5);
+
+    /** A chunk of another site would cross the link twice, so its merger must be this many times too late. */
+    private static final int CROSS_SITE_HEDGE_FACTOR = 5;
 
     private record Ending(boolean isHedge, boolean hasWon, Optional<RuntimeException> failure) {}
 
@@ -70,9 +74,10 @@ final class ChunkAttempts {
      * Returns once the chunk has been sent. That the first attempt cannot reach a tile is final only if no hedge gets on.
      *
      * @param firstAttempt sends the chunk, or throws why the job fails
+     * @param isLateBy whether the chunk has taken so many times too long
      * @param hedge returns whether it has sent the chunk
      */
-    void race(Runnable firstAttempt, BooleanSupplier isLate, BiPredicate<Member, MergerPlacement.Terms> hedge) {
+    void race(Runnable firstAttempt, IntPredicate isLateBy, BiPredicate<Member, MergerPlacement.Terms> hedge) {
         try (TaskGroup attempts = new TaskGroup(Integer.MAX_VALUE)) {
             attempts.start(() -> attempt(
                     /* isHedge= */ false, () -> {
@@ -95,8 +100,10 @@ final class ChunkAttempts {
                 if (lack.isPresent() && (!isHedged || watch.hasStoodStillFor(timeout))) {
                     throw lack.get();
                 }
-                if (!isHedged && pause.isOver() && (isLate.getAsBoolean() || isFirstDown() || getsNowhere())) {
-                    Optional<Member> merger = nextMerger(isLate.getAsBoolean());
+                boolean isAway = hasAskedHere && !network.isAtThisSite(first);
+                boolean isLate = isLateBy.test(isAway ? CROSS_SITE_HEDGE_FACTOR : 1);
+                if (!isHedged && pause.isOver() && (isLate || isFirstDown() || getsNowhere())) {
+                    Optional<Member> merger = nextMerger(isAway && isLate);
                     merger.ifPresent(node ->
                             attempts.start(() -> attempt(/* isHedge= */ true, () -> hedge.test(node, terms))));
                     isHedged = merger.isPresent();
@@ -143,8 +150,8 @@ final class ChunkAttempts {
                 && watch.obstacle().map(Obstacle::getIsData).orElse(true);
     }
 
-    private Optional<Member> nextMerger(boolean isLate) {
-        List<Member> beside = isLate && hasAskedHere && hedges % 2 == 0 ? ableAt(first.site()) : List.of();
+    private Optional<Member> nextMerger(boolean isLateElsewhere) {
+        List<Member> beside = isLateElsewhere && hedges % 2 == 0 ? ableAt(first.site()) : List.of();
         List<Member> able = beside.isEmpty() ? ableAt(network.self().site()) : beside;
         if (able.isEmpty()) {
             return Optional.empty();

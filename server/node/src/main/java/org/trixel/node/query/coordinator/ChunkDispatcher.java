@@ -196,8 +196,8 @@ final class ChunkDispatcher {
                         first,
                         watched,
                         (merger, terms) -> attempts.firstAsks(merger, placement.termsBeside(merger, terms))),
-                () -> stragglerDetector.isLate(taken.elapsed())
-                        || (remote.isPresent() && !areKept && isRemoteLate(taken)),
+                times -> stragglerDetector.isLate(taken.elapsed().dividedBy(times))
+                        || (remote.isPresent() && !areKept && times == 1 && isRemoteLate(taken)),
                 (merger, terms) -> hedges(merger, attempts, terms.applyTo(request), watched.get()));
         stragglerDetector.finishedIn(taken.elapsed());
         longestNanos.accumulateAndGet(taken.elapsed().toNanos(), Math::max);

@@ -208,7 +208,7 @@ class ChunkDispatcherTest {
                     hasMovedOn.set(true);
                     InterruptibleWaits.sleep(Duration.ofDays(1));
                 },
-                hasMovedOn::get,
+                times -> times > 1 && hasMovedOn.get(),
                 (merger, _) -> hedged.add(merger));
 
         assertThat(hedged).containsExactly(B2);
