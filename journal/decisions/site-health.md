@@ -36,6 +36,17 @@ In `SlownessJudgeTest` a node that wavers about the threshold changes once in an
 
 **The fifth** bounds verdicts only. That a node is warming up or stopping is its own word, and `test_warm_up.py` has two such nodes of three.
 
+## On 180 machines
+
+The nodes' logs showed that both verdicts are often given of healthy nodes.
+
+- **Slow: 545 verdicts in nine minutes, of nine nodes in ten.** A scan on one core is held up by the node's own sockets and compilers, which come in bursts. Each trial then passed, and each relapse doubled the rest, up to 160 s.
+  In a long job of that time, a sixth of the nodes were idle for a third of it. That the verdicts caused this is a guess.
+  At 19 verdicts of 20 the process had had over 0.39 of its core in the seconds before, and at half of them over 0.57. A machine that is three times slower cannot give that. So a node is now slow only if its process gets under 0.4 of its cores.
+  That rule was fitted to these logs, and has not run on those machines. A node that only compiles is no longer spared.
+- **Silent: 300 to 750 verdicts a minute under load.** Two pings in turn do take 0.2 s at a busy core. Such a verdict ends with the next answer, but costs the site 120 calls, and has every scan at that node hedged outside the budget.
+  Nothing was changed, since the node really stalls then, and the hedges may be what keeps small jobs quick. To try: a patience that follows the site's slowest recent ping.
+
 ## Stopping
 
 A stopping node tells its site, refuses clients' new jobs, hands the catalog's lead to a sound voter of its own site, and waits until it has no job's call, for 2 s at most.

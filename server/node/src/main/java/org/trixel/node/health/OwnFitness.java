@@ -38,6 +38,7 @@ public final class OwnFitness implements AutoCloseable {
 
     private final PeerNetwork network;
     private final CoreUse cores;
+    private final ProcessShare share = new ProcessShare();
     private final SlownessJudge judge = new SlownessJudge(new Gauges(), new Stopwatch()::elapsed);
     private final PeriodicTask task;
     private volatile IdleTimeout warming = new IdleTimeout(Duration.ZERO);
@@ -60,6 +61,7 @@ public final class OwnFitness implements AutoCloseable {
     }
 
     private void review() {
+        share.read();
         IdleTimeout warmingNow = warming;
         double slowness = warmingNow.isOver() ? judge.judge() : 0;
         if (slowness > 0 && slownessTold == 0) {
@@ -115,6 +117,11 @@ public final class OwnFitness implements AutoCloseable {
         @Override
         public double own() {
             return cores.slowness();
+        }
+
+        @Override
+        public double shareOfCores() {
+            return share.get();
         }
 
         @Override

@@ -16,6 +16,9 @@ final class SlownessJudge {
     private static final double TIMES_TO_LAST = 2;
     private static final int MIN_NEIGHBOURS = 2;
 
+    /** A process that gets more of its cores is only busy: its own sockets and compilers hold its scans up. */
+    private static final double MAX_SHARE_OF_CORES = 0.4;
+
     /** On a machine that many nodes share, all are slow, and would ask each other all the time. */
     private static final Duration BETWEEN_COMPARISONS = Duration.ofSeconds(2);
 
@@ -26,6 +29,9 @@ final class SlownessJudge {
     interface Gauges {
         /** Zero if it is not known. */
         double own();
+
+        /** That the whole process has lately had, from 0 to 1. */
+        double shareOfCores();
 
         /** Of those that know theirs. */
         List<Double> neighbours();
@@ -60,7 +66,7 @@ final class SlownessJudge {
 
     private void compare() {
         double own = gauges.own();
-        if (own < TIMES_TO_BEGIN) {
+        if (own < TIMES_TO_BEGIN || gauges.shareOfCores() > MAX_SHARE_OF_CORES) {
             return;
         }
         double times = own / usual().orElse(own);

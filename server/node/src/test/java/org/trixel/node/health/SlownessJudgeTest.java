@@ -16,11 +16,17 @@ class SlownessJudgeTest implements SlownessJudge.Gauges {
     private List<Double> neighbours = List.of(1.0, 1.2, 1.1, 9.0, 1.3);
     private Duration now = Duration.ZERO;
     private boolean isSlow;
+    private double share = 1.0 / 6;
     private final SlownessJudge judge = new SlownessJudge(this, () -> now);
 
     @Override
     public double own() {
         return isSlow ? 0 : underLoad.getAsDouble();
+    }
+
+    @Override
+    public double shareOfCores() {
+        return share;
     }
 
     @Override
@@ -51,6 +57,13 @@ class SlownessJudgeTest implements SlownessJudge.Gauges {
         underLoad = () -> 1;
         assertThat(changesWithin(Duration.ofSeconds(11))).isOne();
         assertThat(isSlow).isFalse();
+    }
+
+    @Test
+    void aNodeWhoseOwnThreadsHoldItsScansUpIsNotSlow() {
+        underLoad = () -> 12;
+        share = 0.55;
+        assertThat(changesWithin(Duration.ofMinutes(1))).isZero();
     }
 
     @Test
