@@ -31,9 +31,13 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 | part | state |
 |---|---|
 | [A timer with a budget, and an allowance for each attempt](no-tally-on-the-path.md) | Merged. `FinalTally` stays, for resumed and striped jobs and those that have crossed. |
-| [One table of health](site-health.md), and a stopping node's hand-over | Merged. Four of the six judges stay, since they answer other questions. It has not run on many machines. |
+| [One table of health](site-health.md), and a stopping node's hand-over | Merged. Four of the six judges stay, since they answer other questions. [On 180 machines](site-health.md#on-180-machines) both verdicts flapped, and one has been mended since. |
 | [Combiners](combiners.md), for a long job of one chunk | Merged. No end-to-end test reaches their threshold, but the simulation combines about 500 slices. |
-| One way to hedge a chunk, in place of two; and a joining node is asked last | **Not merged.** They are the commits "Hedge a chunk in one way, whether its merger is late, down or gets nowhere", "Let the hedge of a shared chunk use any holder" and "Ask a node last that answers before it has joined". Their unit tests and 30 schedules of the simulation pass. No end-to-end test, static check or benchmark has run on them. Such a hedge stays at the coordinator's site, so a slow merger at the only site with all tiles is no longer hedged. |
+| One way to hedge a chunk (`ChunkAttempts`), in place of two | Merged. A chunk that only another site can compute is hedged there once it is five times too late. |
+| A joining node is asked last | Merged. It is pinged each second until it has joined. A fixed 10 s was tried first, but a node with little data never says that it is fit again. |
+| [A late job moves to a neighbour](client-failover.md#a-late-job-moves-to-a-neighbour), in both clients | Merged. |
+| [A shorter warm-up, and large jobs wait at a cold site](scanner-warm-up.md#back-at-work-sooner-and-a-cold-site) | Merged. The warm-up takes 20 processor seconds for 49, where the target is 10. Neither has run on machines of one core. |
+| One chooser of sites | **Only begun.** `SiteChooser` is the one class that asks other sites for their load, and judges it. |
 | The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | Merged. |
 | [Early work that survives other commits, and cheaper calls and tiles](cheap-calls.md) | Merged. A call wakes half as many threads. 0.2 ms a call and 0.1 ms a tile are not shown. |
 | [Quorum reads](quorum-reads.md) | The first argument was checked, and four of its claims fell. The mended design is commit `d987f6e7`: **not merged**, not checked, and off unless a client asks. |
@@ -63,11 +67,12 @@ The two lists share no file within a step. Anything that changes a message's mea
 | step | files | done when |
 |---|---|---|
 | 1. Take the figures on 3 x 8, on a quiet machine. | | Every phase above has three runs of each release, in turn. The `mix` and `triple` phases lose nothing to the timer. |
-| 2. Measure and merge the commit that asks a joining node last. A ping's answer says so already, so it needs no notice, and no handshakes from a cold node. | `GrpcNetwork.ping`, `SiteHealth` | `restarted` gives 0.5 s. |
-| 3. Merge the one way to hedge a chunk. | `ChunkAttempts` | `test_lost_routes.py`, `test_killed_owner.py`, `test_bytes_between_sites.py` and `test_timeouts.py` pass. |
-| 4. One chooser of sites. A combiner that declines when busy needs no ping, and a merger could do the same. That would replace the pings of `SiteOffload` and `ChunkSlots`. | those, `MultiSiteScanPolicy`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
-| 5. When all are cold, large jobs wait. It was not begun: only machines with one real core show the compilers competing with scans. | `JobQueue`, `WarmUp` | The second minute after a restart of 180 machines gives 2 s. |
-| 6. A client hedges a small job whose node is quiet. | `NodeTry`, `failover.py` | No job of `frozen` takes 2 s. |
+| 2. Restart the 180 machines under the mix, with and without the wait of large jobs. | `ChunkWindow`, `WarmUp` | The second minute gives 2 s. |
+| 3. Count the verdicts there again. Try a patience that follows the site's slowest recent ping. | `SlownessJudge`, `HealthNews` | A healthy site under the mix gives next to none, and `slow` and `frozen` lose nothing. |
+| 4. Let a merger at another site decline when it is busy, as a combiner does. That would replace the pings, and make sharing and offloading one rule. | `SiteChooser`, `ChunkSlots`, `MergerPlacement`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
+
+The other choosers were read, and left. `OneSitePolicy` and `NearLimitPolicy` say which sites are *allowed*, for the limit between sites, and are asked at admission too. `SiteAffinity` picks a chunk for a site.
+`MultiSiteScanPolicy` and `ResultPath` each have a cost model, and could share one. `FinalTally` stays for [its reasons](no-tally-on-the-path.md), and no further judge or threshold of size proved to be covered.
 
 ### Snapshots, cheap calls and hot work
 
@@ -77,10 +82,10 @@ The two lists share no file within a step. Anything that changes a message's mea
 | 2. Make them the default, by showing a job's id only once it is recorded. | both clients' reports | No promise has an exception. |
 | 3. Time a call and a tile on a quiet machine. Then try one lasting stream between two nodes, and a scanner that outlives its call. | `ScanService`, `NodeConnection` | 0.2 and 0.1 ms, and the tests of fairness pass unchanged. |
 | 4. Cheaper loading of cold pieces, which [costs nearly as much as the scan](../measurements/where-the-time-goes.md). | `ReadPlan`, `SegmentMapping` | Near the 0.15 s of direct reads. |
-| 5. Disposable copies of hot leaves, against splits by measured cost. Build both. This has the least evidence. | `HotTiles`, `SitePieces`, `HeavyPartners`; dealing by cost waits for step 5 of the list above | `bench skew` gives 1.5. |
+| 5. Disposable copies of hot leaves, against splits by measured cost. Build both. This has the least evidence. | `HotTiles`, `SitePieces`, `HeavyPartners` | `bench skew` gives 1.5. |
 
 ## Traps
 
 - A test that expects `retried_tasks > 0` must run its job at once after the fault, as `ready_to_run` in `test_lost_nodes.py` does. Any node's call may tell the site.
-- The Java and Python clients have their own failover. A client whose own node freezes waits over a second, whatever the nodes do, and that is in the p99 of `frozen`.
+- The Java and Python clients have their own failover. One that has run fewer than eight jobs waits over a second when its own node freezes, whatever the nodes do.
 - Young nodes spend 39% of their time compiling, and a small job's cost falls fourfold in 150 s. Warm them before comparing.
