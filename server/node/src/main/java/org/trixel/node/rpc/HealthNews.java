@@ -1,5 +1,6 @@
 package org.trixel.node.rpc;
 
+import org.trixel.protocol.rpc.Stopwatch;
 import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
@@ -49,6 +50,8 @@ final class HealthNews {
     /** Cold code on one core would interleave a whole site's handshakes, and finish none in time. */
     private static final int NOTICES_AT_ONCE = 3;
 
+    private static final int PINGS_A_SECOND_OF_A_JOINER = 20;
+
     private static final int URGENT_CALLS_AT_ONCE = 16;
 
     /** This node's own pings. */
@@ -66,6 +69,7 @@ final class HealthNews {
     private final SiteHealth table;
     private final Pings pings;
     private final Supplier<List<Member>> site;
+    private final VerdictBackoff backoff = new VerdictBackoff(new Stopwatch()::elapsed);
     private final Map<Member, IdleTimeout> checked = new ConcurrentHashMap<>();
     private final Map<Member, IdleTimeout> confirmations = new ConcurrentHashMap<>();
 
@@ -100,9 +104,9 @@ final class HealthNews {
 
     /** For a node of this site that was late. It does not wait. */
     void doubt(Member node) {
-        if (isOpenToDoubt(node) && network.fitnessOf(node) != Fitness.DOWN && isDue(checked, node, BETWEEN_CHECKS)) {
+        if (mayJudge() && isOpenToDoubt(node) && network.fitnessOf(node) != Fitness.DOWN && isDue(checked, node, BETWEEN_CHECKS)) {
             Thread.startVirtualThread(() -> {
-                if (isSilent(node) && table.hasRoomForSilence()) {
+                if (isSilent(node) && mayJudge()) {
                     report(node);
                 }
             });
@@ -115,13 +119,19 @@ final class HealthNews {
             Thread.startVirtualThread(() -> {
                 try {
                     do {
-                        InterruptibleWaits.sleep(BETWEEN_CHECKS);
+                        InterruptibleWaits.sleep(BETWEEN_CHECKS.multipliedBy(
+                                Math.ceilDiv(site.get().size() + 1, PINGS_A_SECOND_OF_A_JOINER)));
                     } while (pings.saysItIsJoining(node));
                 } finally {
                     table.endJoining(node);
                 }
             });
         }
+    }
+
+    /** Where all nodes are late, a verdict would say nothing, and only add to their work. */
+    private boolean mayJudge() {
+        return !backoff.isResting() && table.hasRoomForSilence() && !network.isSiteCold();
     }
 
     private boolean isOpenToDoubt(Member node) {
@@ -138,11 +148,11 @@ final class HealthNews {
     }
 
     private void confirm(Member node) {
-        if (!isDue(confirmations, node, BETWEEN_CHECKS)) {
+        if (!mayJudge() || !isDue(confirmations, node, BETWEEN_CHECKS)) {
             return;
         }
         Thread.startVirtualThread(() -> {
-            if (isSilent(node) && table.hasRoomForSilence()) {
+            if (isSilent(node) && mayJudge()) {
                 confirmations.put(node, new IdleTimeout(BETWEEN_VERDICTS));
                 LOG.info("Node {} is silent, and is asked last until it answers", node);
                 tellSite(
@@ -159,6 +169,7 @@ final class HealthNews {
 
     private void believe(Member node) {
         if (table.beginSilence(node)) {
+            backoff.heardVerdict();
             Thread.startVirtualThread(() -> {
                 try {
                     pings.settle(node);

@@ -43,7 +43,7 @@ public final class OutstandingRequests {
         }
     }
 
-    /** Hedges by a timer add at most one call to so many, or a busy site would be made busier. */
+    /** Hedges by a timer add at most one call to so many that have been answered, or a busy site would be made busier. */
     private static final int CALLS_A_HEDGE = 20;
 
     /** Enough for the jobs that meet a frozen node before the site has been told of it. */

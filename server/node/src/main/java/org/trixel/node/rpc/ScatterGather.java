@@ -50,6 +50,7 @@ public final class ScatterGather<T> {
     private static final Logger LOG = LoggerFactory.getLogger(ScatterGather.class);
     private static final Duration PAUSE = Duration.ofMillis(300);
     private static final Duration TIMER_TICK = Duration.ofMillis(20);
+    private static final Duration TICKS_LAST = Duration.ofSeconds(1);
     private static final Duration TRIP_TO_ANOTHER_SITE = Duration.ofMillis(250);
     private static final Duration SLOW_READ = Duration.ofSeconds(5);
     /** Slowness alone sends work to another site only when it has lasted this many times too long. */
@@ -180,10 +181,11 @@ public final class ScatterGather<T> {
     public List<T> run(Collection<T> values) {
         try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
             assignOrStrand(values.stream().map(Item::new).toList(), taskGroup);
-            Duration interval = stragglerDetector != null && stragglerDetector.areBrief() ? TIMER_TICK : PAUSE;
+            IdleTimeout ticking =
+                    new IdleTimeout(stragglerDetector != null && stragglerDetector.areBrief() ? TICKS_LAST : Duration.ZERO);
             IdleTimeout pause = new IdleTimeout(PAUSE);
             while (awaitsAnswers() || !leftovers.isEmpty() || (!stranded.isEmpty() && !idleTimeout.isOver())) {
-                Attempt ended = InterruptibleWaits.poll(endings, interval);
+                Attempt ended = InterruptibleWaits.poll(endings, ticking.isOver() ? PAUSE : TIMER_TICK);
                 if (ended == null) {
                     if (pause.isOver()) {
                         askAgain(taskGroup);
@@ -248,11 +250,17 @@ public final class ScatterGather<T> {
             if (stragglerDetector == null || !attempt.nextHedge.isOver()) {
                 continue;
             }
-            boolean isSure = stragglerDetector.isLate(quiet) || network.fitnessOf(attempt.node) == Fitness.DOWN;
+            // At a saturated site others' verdicts are often wrong, and a large job's scans are costly to do twice.
+            boolean isSure = stragglerDetector.isLate(quiet)
+                    || network.isSilent(attempt.node)
+                    || (stragglerDetector.areBrief() && network.fitnessOf(attempt.node) == Fitness.DOWN);
             if (isSure || (!attempt.isHedge && stragglerDetector.isInTail(atWork))) {
                 attempt.nextHedge = new IdleTimeout(PAUSE);
-                // The call may end before its connection would ping, and a frozen node would then be asked for ever.
-                network.doubt(attempt.node);
+                if (stragglerDetector.areBrief() && !attempt.wasDoubted) {
+                    // The call may end before its connection would ping, and a frozen node would then be asked for ever.
+                    network.doubt(attempt.node);
+                    attempt.wasDoubted = true;
+                }
                 boolean isOnBudget = !isSure && stragglerDetector.areBrief();
                 if (!isOnBudget || outstandingRequests.mayHedge()) {
                     int before = running.size();
@@ -360,7 +368,6 @@ public final class ScatterGather<T> {
             running.add(attempt);
             if (stragglerDetector != null && !attempt.isHedge) {
                 stragglerDetector.started();
-                outstandingRequests.earnHedge();
             }
             taskGroup.start(() -> attempt.run(taskGroup));
         });
@@ -424,6 +431,8 @@ public final class ScatterGather<T> {
         /** Its items may have no other holder, and must not all be looked up again at every tick. */
         IdleTimeout nextHedge = new IdleTimeout(Duration.ZERO);
 
+        boolean wasDoubted;
+
         @Nullable
         Throwable failure;
 
@@ -459,6 +468,7 @@ public final class ScatterGather<T> {
                                 indices, Thread.currentThread().equals(own) ? use : () -> runApart(use, taskGroup)));
                 if (stragglerDetector != null && accepted == items.size()) {
                     stragglerDetector.finishedIn(whole.elapsed());
+                    outstandingRequests.earnHedge();
                 }
             } catch (RuntimeException | Error e) {
                 failure = e;

@@ -20,6 +20,9 @@ import org.trixel.protocol.v1.AvoidRequest;
 final class SiteHealth {
     private static final int NODES_A_VERDICT = 5;
 
+    /** Each is pinged until it has joined, which a whole site that starts must not do to itself. */
+    private static final int MAX_JOINING = 2;
+
     /** What a node has said of itself. It lapses, since the node may die, or its next word be lost. */
     private record Notice(Member node, AvoidRequest said, IdleTimeout lease) {
         boolean isVerdict() {
@@ -101,9 +104,9 @@ final class SiteHealth {
         return warming.size() > 1 && (2 * warming.size() > siteSize.getAsInt() || warming.contains(self));
     }
 
-    /** For a node that answers, but has not yet joined the catalog. Returns whether that is news. */
+    /** For a node that answers, but has not yet joined the catalog. Returns false if that is known, or true of many. */
     boolean beginJoining(Member node) {
-        return joining.add(node);
+        return joining.size() < MAX_JOINING && joining.add(node);
     }
 
     void endJoining(Member node) {

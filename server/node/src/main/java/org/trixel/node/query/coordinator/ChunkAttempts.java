@@ -1,5 +1,7 @@
 package org.trixel.node.query.coordinator;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Collection;
@@ -47,11 +49,13 @@ final class ChunkAttempts {
     private final Duration timeout;
     private final Duration standstill;
     private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
+    private final Set<Member> doubted = new HashSet<>();
     private volatile Member first;
     private volatile MergerPlacement.Terms terms = MergerPlacement.Terms.WITHIN_SITE;
     private volatile boolean hasAskedHere;
     private IdleTimeout pause = new IdleTimeout(Duration.ZERO);
     private int hedges;
+    private boolean isBrief;
 
     /** @param timeout zero for a chunk that is only kept, whose merger gives no signs */
     ChunkAttempts(PeerNetwork network, List<Member> owners, ChunkWatch watch, Duration timeout) {
@@ -61,6 +65,12 @@ final class ChunkAttempts {
         this.timeout = timeout;
         first = network.self();
         standstill = Comparators.min(STANDSTILL, Comparators.max(timeout.dividedBy(3), STANDSTILL.dividedBy(2)));
+    }
+
+    /** For a small job's chunk. */
+    ChunkAttempts briefIf(boolean isBrief) {
+        this.isBrief = isBrief;
+        return this;
     }
 
     /** For the first attempt, before each of its calls. */
@@ -128,13 +138,13 @@ final class ChunkAttempts {
         throw failure;
     }
 
-    /** A quiet one is pinged, as a late holder is. */
+    /** A quiet one is pinged once, as a late holder is. A large job's chunk is too costly to do twice on such evidence. */
     private boolean isFirstDown() {
         Member merger = first;
-        if (merger.equals(network.self()) || !network.isAtThisSite(merger)) {
+        if (!isBrief || merger.equals(network.self()) || !network.isAtThisSite(merger)) {
             return false;
         }
-        if (timeout.isPositive() && watch.hasStoodStillFor(QUIET)) {
+        if (timeout.isPositive() && watch.hasStoodStillFor(QUIET) && doubted.add(merger)) {
             network.doubt(merger);
         }
         return network.fitnessOf(merger) == Fitness.DOWN;

@@ -64,6 +64,7 @@ final class ChunkDispatcher {
     private double remoteShare;
     private boolean areKept;
     private boolean isStripe;
+    private boolean isSmall;
     private IntFunction<String> favouriteSites = _ -> "";
     private IntSupplier windowSize = () -> Integer.MAX_VALUE;
 
@@ -101,6 +102,12 @@ final class ChunkDispatcher {
     /** See {@link ChunkWindow}. */
     ChunkDispatcher limitedTo(IntSupplier windowSize) {
         this.windowSize = windowSize;
+        return this;
+    }
+
+    /** A small job's chunks are hedged sooner. */
+    ChunkDispatcher asSmallIf(boolean isSmall) {
+        this.isSmall = isSmall;
         return this;
     }
 
@@ -184,7 +191,7 @@ final class ChunkDispatcher {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         ChunkWatch watch = new ChunkWatch();
         Supplier<Consumer<JobFrame>> watched = () -> watch.following(receivers.get());
-        ChunkAttempts attempts = new ChunkAttempts(network, placement.owners(), watch, timeout);
+        ChunkAttempts attempts = new ChunkAttempts(network, placement.owners(), watch, timeout).briefIf(isSmall);
         MergeRequest first = remote.filter(_ -> areKept)
                 .map(node -> request.toBuilder().setComputeAtSite(node.site()).build())
                 .orElse(request);

@@ -178,6 +178,7 @@ record ChunkStreams(
                         && network.isAtThisSite(placement.owners().getFirst()))
                 .toList();
         return new ChunkDispatcher(network, placement, relayMemory, traffic)
+                .asSmallIf(shareOf(plan).isSmall())
                 .favouring(
                         plan.job().mayReuse()
                                 ? SiteAffinity.favouritesOf(

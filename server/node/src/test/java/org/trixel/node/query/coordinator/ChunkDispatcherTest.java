@@ -186,6 +186,7 @@ class ChunkDispatcherTest {
                 new MergerPlacement(network.self(), List.of(A2, network.self()), Optional.empty(), Optional::empty);
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
+                .asSmallIf(true)
                 .mergeAll(
                         new ChunkSelection(FetchRequest.getDefaultInstance(), 1),
                         MergeRequest.newBuilder().setTimeoutMillis(60_000).build(),
