@@ -31,7 +31,7 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 | part | state |
 |---|---|
 | [A timer with a budget, and an allowance for each attempt](no-tally-on-the-path.md) | Merged. `FinalTally` stays, for resumed and striped jobs and those that have crossed. |
-| [One table of health](site-health.md), and a stopping node's hand-over | Merged. Four of the six judges stay, since they answer other questions. [On 180 machines](site-health.md#on-180-machines) both verdicts flapped, and one has been mended since. |
+| [One table of health](site-health.md), and a stopping node's hand-over | Merged. Four of the six judges stay, since they answer other questions. [On 180 machines](site-health.md#on-180-machines) both verdicts flapped, and kept the sites saturated after a restart. Both have been bounded since. |
 | [Combiners](combiners.md), for a long job of one chunk | Merged. No end-to-end test reaches their threshold, but the simulation combines about 500 slices. |
 | One way to hedge a chunk (`ChunkAttempts`), in place of two | Merged. A chunk that only another site can compute is hedged there once it is five times too late. |
 | A joining node is asked last | Merged. It is pinged each second until it has joined. A fixed 10 s was tried first, but a node with little data never says that it is fit again. |
@@ -68,7 +68,7 @@ The two lists share no file within a step. Anything that changes a message's mea
 |---|---|---|
 | 1. Take the figures on 3 x 8, on a quiet machine. | | Every phase above has three runs of each release, in turn. The `mix` and `triple` phases lose nothing to the timer. |
 | 2. Restart the 180 machines under the mix, with and without the wait of large jobs. | `ChunkWindow`, `WarmUp` | The second minute gives 2 s. |
-| 3. Count the verdicts there again. Try a patience that follows the site's slowest recent ping. | `SlownessJudge`, `HealthNews` | A healthy site under the mix gives next to none, and `slow` and `frozen` lose nothing. |
+| 3. Count the verdicts there again. In place of the backoff, try a patience that follows the site's slowest recent ping. | `SlownessJudge`, `HealthNews` | A healthy site under the mix gives next to none, and `slow` and `frozen` lose nothing. |
 | 4. Let a merger at another site decline when it is busy, as a combiner does. That would replace the pings, and make sharing and offloading one rule. | `SiteChooser`, `ChunkSlots`, `MergerPlacement`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
 
 The other choosers were read, and left. `OneSitePolicy` and `NearLimitPolicy` say which sites are *allowed*, for the limit between sites, and are asked at admission too. `SiteAffinity` picks a chunk for a site.

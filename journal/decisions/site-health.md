@@ -45,7 +45,17 @@ The nodes' logs showed that both verdicts are often given of healthy nodes.
   At 19 verdicts of 20 the process had had over 0.39 of its core in the seconds before, and at half of them over 0.57. A machine that is three times slower cannot give that. So a node is now slow only if its process gets under 0.4 of its cores.
   That rule was fitted to these logs, and has not run on those machines. A node that only compiles is no longer spared.
 - **Silent: 300 to 750 verdicts a minute under load.** Two pings in turn do take 0.2 s at a busy core. Such a verdict ends with the next answer, but costs the site 120 calls, and has every scan at that node hedged outside the budget.
-  Nothing was changed, since the node really stalls then, and the hedges may be what keeps small jobs quick. To try: a patience that follows the site's slowest recent ping.
+  We first left that alone, guessing that the hedges keep small jobs quick.
+- **That was wrong: after all were restarted under the mix, hardly a job ended for ten minutes,** where 0.3.0 recovers in two. A site gave 60 verdicts in 10 s, about 640 scans waited at a node, and nodes stayed cold.
+  Our reading is a loop: late pings bring verdicts, whose calls and hedges make more pings late. So every source of extra work now shrinks under saturation:
+
+  | extra work | its bound |
+  |---|---|
+  | Verdicts of silence | None at a cold site. Each rests the whole site for 1, 2, 4 and up to 60 s (`VerdictBackoff`), so a saturated site gives one a minute. Meanwhile a node that really freezes is found by each caller alone. |
+  | Hedges of large jobs | As in 0.3.0: for lateness or first-hand silence, and never for a shared verdict. |
+  | The timer's hedges | One for 20 calls that were *answered*. It used to be earned by asking. |
+  | Pings of late nodes | One for each late call of a small job. |
+  | The timer's tick of 20 ms | Only in a scatter's first second. |
 
 ## Stopping
 

@@ -1,6 +1,5 @@
 package org.trixel.node.rpc;
 
-import org.trixel.protocol.rpc.Stopwatch;
 import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
@@ -18,6 +17,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.AvoidRequest;
 import org.trixel.protocol.v1.Empty;
@@ -104,7 +104,10 @@ final class HealthNews {
 
     /** For a node of this site that was late. It does not wait. */
     void doubt(Member node) {
-        if (mayJudge() && isOpenToDoubt(node) && network.fitnessOf(node) != Fitness.DOWN && isDue(checked, node, BETWEEN_CHECKS)) {
+        if (mayJudge()
+                && isOpenToDoubt(node)
+                && network.fitnessOf(node) != Fitness.DOWN
+                && isDue(checked, node, BETWEEN_CHECKS)) {
             Thread.startVirtualThread(() -> {
                 if (isSilent(node) && mayJudge()) {
                     report(node);

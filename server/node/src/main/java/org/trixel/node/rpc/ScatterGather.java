@@ -181,8 +181,8 @@ public final class ScatterGather<T> {
     public List<T> run(Collection<T> values) {
         try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
             assignOrStrand(values.stream().map(Item::new).toList(), taskGroup);
-            IdleTimeout ticking =
-                    new IdleTimeout(stragglerDetector != null && stragglerDetector.areBrief() ? TICKS_LAST : Duration.ZERO);
+            IdleTimeout ticking = new IdleTimeout(
+                    stragglerDetector != null && stragglerDetector.areBrief() ? TICKS_LAST : Duration.ZERO);
             IdleTimeout pause = new IdleTimeout(PAUSE);
             while (awaitsAnswers() || !leftovers.isEmpty() || (!stranded.isEmpty() && !idleTimeout.isOver())) {
                 Attempt ended = InterruptibleWaits.poll(endings, ticking.isOver() ? PAUSE : TIMER_TICK);
@@ -257,7 +257,8 @@ public final class ScatterGather<T> {
             if (isSure || (!attempt.isHedge && stragglerDetector.isInTail(atWork))) {
                 attempt.nextHedge = new IdleTimeout(PAUSE);
                 if (stragglerDetector.areBrief() && !attempt.wasDoubted) {
-                    // The call may end before its connection would ping, and a frozen node would then be asked for ever.
+                    // The call may end before its connection would ping, and a frozen node would then be asked for
+                    // ever.
                     network.doubt(attempt.node);
                     attempt.wasDoubted = true;
                 }

@@ -1,12 +1,12 @@
 package org.trixel.node.query.coordinator;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiPredicate;
