@@ -1,5 +1,7 @@
 package org.trixel.node.scheduler;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
@@ -71,8 +74,12 @@ public final class CpuScheduler implements AutoCloseable {
     private final Semaphore smallArrivals = new Semaphore(0);
     private final List<Slice> waiting = new ArrayList<>();
     private int running;
-    private long movedAt;
-    private long steps;
+
+    /** The next three are read without the lock. Hundreds of waiting calls poll them, and would form a convoy. */
+    private final Multiset<JobShare> waitingShares = ConcurrentHashMultiset.create();
+
+    private final AtomicLong steps = new AtomicLong();
+    private volatile long movedAt;
 
     public CpuScheduler(int cores) {
         this(cores, () -> System.nanoTime());
@@ -98,8 +105,8 @@ public final class CpuScheduler implements AutoCloseable {
     }
 
     /** Whether even small jobs queue here. Then nodes are late because all are busy, and work done twice does harm. */
-    public synchronized boolean isOverloaded() {
-        return waiting.stream().filter(slice -> slice.claim.share.isSmall()).count() > 2L * cores;
+    public boolean isOverloaded() {
+        return waitingShares.stream().filter(JobShare::isSmall).skip(2L * cores).findAny().isPresent();
     }
 
     public synchronized int largeJobsWaiting() {
@@ -117,14 +124,14 @@ public final class CpuScheduler implements AutoCloseable {
     }
 
     /** A count that grows while any work runs here, unless it hangs. */
-    public synchronized long steps() {
-        return steps;
+    public long steps() {
+        return steps.get();
     }
 
     /** As {@link JobShare#steps}, which it first raises if the job waits for cores that are getting on with others. */
-    public synchronized long stepsOf(JobShare share) {
+    public long stepsOf(JobShare share) {
         if (nanoClock.getAsLong() - movedAt < STANDSTILL.toNanos()
-                && waiting.stream().anyMatch(slice -> slice.claim.share.equals(share))) {
+                && waitingShares.contains(share)) {
             share.advanced();
         }
         return share.steps();
@@ -211,13 +218,20 @@ public final class CpuScheduler implements AutoCloseable {
             smallArrivals.release();
         }
         Slice slice = new Slice(fairShareQueue.claim(share), rank, work);
-        waiting.add(slice);
+        addWaiting(slice);
         fillCore();
         return slice;
     }
 
+    private void addWaiting(Slice slice) {
+        waiting.add(slice);
+        waitingShares.add(slice.claim.share);
+    }
+
     private synchronized void withdraw(Slice slice) {
-        waiting.remove(slice);
+        if (waiting.remove(slice)) {
+            waitingShares.remove(slice.claim.share);
+        }
     }
 
     private void fillCore() {
@@ -252,7 +266,7 @@ public final class CpuScheduler implements AutoCloseable {
     }
 
     private synchronized @Nullable Slice finish(Slice slice) {
-        waiting.remove(slice);
+        withdraw(slice);
         if (slice.hasCore) {
             slice.settle();
             slice.leaveCore();
@@ -284,7 +298,7 @@ public final class CpuScheduler implements AutoCloseable {
         }
 
         void takeCore() {
-            waiting.remove(this);
+            withdraw(this);
             running++;
             hasCore = true;
             claim.hasTurn();
@@ -309,7 +323,7 @@ public final class CpuScheduler implements AutoCloseable {
                 use.add(movedAt - settledAt, threadNanos - before);
             }
             settledAt = movedAt;
-            steps++;
+            steps.incrementAndGet();
             claim.share.advanced();
         }
 
@@ -337,7 +351,7 @@ public final class CpuScheduler implements AutoCloseable {
                     return false;
                 }
                 leaveCore();
-                waiting.add(this);
+                addWaiting(this);
                 fillCore();
                 return true;
             }

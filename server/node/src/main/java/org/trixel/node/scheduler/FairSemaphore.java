@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.trixel.model.user.UserNames;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -30,7 +31,7 @@ public final class FairSemaphore {
     private final Multiset<Optional<JobShare>> heldByJob = HashMultiset.create();
     private final List<Ticket> waiting = new ArrayList<>();
     private final Stopwatch sinceEntry = new Stopwatch();
-    private long steps;
+    private final AtomicLong steps = new AtomicLong();
 
     public FairSemaphore(int capacity) {
         this.capacity = capacity;
@@ -92,8 +93,8 @@ public final class FairSemaphore {
     }
 
     /** A count that grows when a ticket enters, or one that holds units gets nearer to giving them back. */
-    public synchronized long steps() {
-        return steps;
+    public long steps() {
+        return steps.get();
     }
 
     /** A ticket for no units has entered at once, and may grow. */
@@ -163,7 +164,7 @@ public final class FairSemaphore {
         waiting.remove(ticket);
         hold(ticket, ticket.units);
         sinceEntry.restart();
-        steps++;
+        steps.incrementAndGet();
         ticket.entered.release();
     }
 
@@ -242,7 +243,7 @@ public final class FairSemaphore {
         /** Tells the line that this ticket's work has finished a step. */
         public void progressed() {
             synchronized (FairSemaphore.this) {
-                steps += units > 0 ? 1 : 0;
+                steps.addAndGet(units > 0 ? 1 : 0);
             }
         }
 
