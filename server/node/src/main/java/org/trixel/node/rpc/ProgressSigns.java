@@ -1,8 +1,10 @@
 package org.trixel.node.rpc;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,13 @@ import org.trixel.protocol.v1.Progress;
 public final class ProgressSigns implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
+    /** Less than a coordinator waits before it takes a chunk to stand still. */
+    private static final Duration MAX_INTERVAL = Duration.ofSeconds(3);
+
+    private static final int SIGNS_A_SECOND = 50;
+
     private final DelayTimer.Alarm firstSign;
+    private volatile IntSupplier calls = () -> 0;
     private volatile @Nullable TaskGroup sender;
     private volatile LongSupplier steps;
     private volatile Supplier<Optional<TrixelException>> obstacle = Optional::empty;
@@ -53,6 +61,15 @@ public final class ProgressSigns implements AutoCloseable {
     public static ProgressSigns toPeer(DelayTimer timer, LongSupplier steps, Consumer<JobFrame.Builder> out) {
         return new ProgressSigns(
                 timer, steps, progress -> out.accept(JobFrame.newBuilder().setProgress(progress)));
+    }
+
+    /** Sends fewer while so many calls are under way, or a node with a long queue would spend its core on signs. */
+    public void pacedBy(IntSupplier calls) {
+        this.calls = calls;
+    }
+
+    static Duration intervalAmong(int calls) {
+        return Comparators.min(MAX_INTERVAL, INTERVAL.multipliedBy(Math.max(1, calls / SIGNS_A_SECOND)));
     }
 
     /** For the work's next stage. */
@@ -100,7 +117,7 @@ public final class ProgressSigns implements AutoCloseable {
     private void sendAll(long stepsAtFirst, Consumer<Progress> out) {
         long stepsSeen = stepsAtFirst;
         Optional<Obstacle> told = Optional.empty();
-        for (; ; InterruptibleWaits.sleep(INTERVAL)) {
+        for (; ; InterruptibleWaits.sleep(intervalAmong(calls.getAsInt()))) {
             check();
             long now = steps.getAsLong();
             if (now != stepsSeen) {

@@ -174,6 +174,7 @@ public final class ScanService {
             Consumer<JobFrame.Builder> out = frame -> counted.accept(frame.setScansUnderWay(underWay.get()));
             underWay.incrementAndGet();
             try (ProgressSigns signs = ProgressSigns.toPeer(signTimer, cpu::steps, out)) {
+                signs.pacedBy(underWay::get);
                 Task task = new Task(caller, request, traffic, out);
                 signs.follow(() -> cpu.stepsOf(task.share) + traffic.repliesHeard());
                 // A caller that is frozen does not end its calls.
