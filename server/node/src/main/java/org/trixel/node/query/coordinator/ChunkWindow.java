@@ -26,6 +26,9 @@ final class ChunkWindow {
     private final Semaphore left = new Semaphore(0);
     private int underWay;
 
+    /** Held jobs all begin at once, before any is counted, so a window that was closed opens only as its chunks end. */
+    private long slowStart = Integer.MAX_VALUE;
+
     ChunkWindow(IntSupplier size) {
         this.size = size;
     }
@@ -53,11 +56,24 @@ final class ChunkWindow {
     }
 
     void enter() {
-        underWay -= left.drainPermits();
-        while (underWay >= size.getAsInt()) {
-            underWay -= InterruptibleWaits.tryAcquire(left, CHECK_INTERVAL) ? 1 : 0;
+        ended(left.drainPermits());
+        while (underWay >= limit()) {
+            ended(InterruptibleWaits.tryAcquire(left, CHECK_INTERVAL) ? 1 : 0);
         }
         underWay++;
+    }
+
+    private long limit() {
+        int now = size.getAsInt();
+        if (now == 0) {
+            slowStart = 1;
+        }
+        return Math.min(now, slowStart);
+    }
+
+    private void ended(int chunks) {
+        underWay -= chunks;
+        slowStart += chunks;
     }
 
     void leave() {
