@@ -22,8 +22,9 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 | 1 x 8; 40 | With the table of health | `slow` over `mix`: 1,007 over 1,166 million cells a second and core, or **0.86**. At best it is 0.90. The node was found in 2 s, and no other was. There was no control, and the 0.38 above is of 3 x 8. |
 | 3 x 5, warm; 35 to 70 | The timer and the first skipped tally | Of about 80 jobs each, the worst took 0.29 s in `light` and 0.30 s in `restarted`. In `frozen` one took 2.1 s, and the next 0.33. |
 | 3 x 5, cold, with no cache for quick starts; 50 | All that is merged of health, attempts and restarts | p50 and p99 of about 155 jobs: `frozen` 0.31 and 0.73 s, `restarted` 0.31 and 2.4, `leaderless` 0.31 and 2.1. `light` was still compiling, at 0.38 and 4.3, so this run has no baseline. |
+| 1 x 5, cold; 70 | With late jobs moved to a neighbour | p50 and worst of about 85 jobs: `light` 0.45 and 2.6 s, while it still compiled, and then `frozen` 0.21 and 1.45. There was no control. |
 
-- In both runs, one job of `frozen` took over 2 s with no retried task. That is probably the client whose own node froze.
+- In the second and third runs, one job of `frozen` took over 2 s with no retried task. That is probably the client whose own node froze.
 - The slow jobs of that `restarted` all began 17 to 22 s in, probably as the node came back. A node with under 256 MiB does not warm up, and so never says that it is slow, and one ping clears it while it is still joining.
 
 ## Where it stands
@@ -36,7 +37,7 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 | One way to hedge a chunk (`ChunkAttempts`), in place of two | Merged. A chunk that only another site can compute is hedged there once it is five times too late. |
 | A joining node is asked last | Merged. It is pinged each second until it has joined. A fixed 10 s was tried first, but a node with little data never says that it is fit again. |
 | [A late job moves to a neighbour](client-failover.md#a-late-job-moves-to-a-neighbour), in both clients | Merged. |
-| [A shorter warm-up, and large jobs wait at a cold site](scanner-warm-up.md#back-at-work-sooner-and-a-cold-site) | Merged. The warm-up takes 20 processor seconds for 49, where the target is 10. Neither has run on machines of one core. |
+| [A shorter warm-up, and large jobs wait at a cold site](scanner-warm-up.md#back-at-work-sooner-and-a-cold-site) | Merged. The warm-up takes 20 processor seconds for 49, where the target is 10. On 180 machines [the first version](scanner-warm-up.md#back-at-work-sooner-and-a-cold-site) released large jobs as a herd. |
 | One chooser of sites | **Only begun.** `SiteChooser` is the one class that asks other sites for their load, and judges it. |
 | The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | Merged. |
 | [Early work that survives other commits, and cheaper calls and tiles](cheap-calls.md) | Merged. A call wakes half as many threads. 0.2 ms a call and 0.1 ms a tile are not shown. |

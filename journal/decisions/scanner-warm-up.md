@@ -59,4 +59,5 @@ These are processor seconds of the sample jobs alone, in one JVM that has a node
   What is left to try is to store the samples in the build, which saves the cutting, and to warm the main job alone first.
 - **Large jobs wait while their site is cold.** On one core the compilers outrank small jobs ([why](thread-priorities.md)), so whatever makes them work late delays those. The wait is for each chunk (`ChunkWindow`), and not in the `JobQueue`:
   notices take seconds to go round a cold site, and by then every large job would have had its turn. It ends after a minute, and counts as progress. A lone node never waits.
-  **Its gain is not measured,** since that takes machines with one real core.
+- **The first version released them as a herd.** On 180 machines half of the small jobs still took over 10 s in the fourth minute. No held job had been counted, so every window was unlimited, about 800 scans waited at a slow node,
+  and their signs of progress took its core. A window that was closed now starts at one chunk, and grows by one for each that ends. A node with 100 calls or more sends each a sign every 2 or 3 s. [The runs on 180 machines](../measurements/faults-on-180.md) have the figures.

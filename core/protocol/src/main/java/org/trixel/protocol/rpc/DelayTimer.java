@@ -38,7 +38,8 @@ public final class DelayTimer {
 
     private void ringAll() {
         do {
-            // Even if the first alarm has been cancelled already. Otherwise each of many brief calls would start a thread.
+            // Even if the first alarm has been cancelled already. Otherwise each of many brief calls would start a
+            // thread.
             for (Alarm next = alarms.peek(); next != null; next = alarms.peek()) {
                 if (next.timeout.isOver()) {
                     alarms.remove().ring();

@@ -106,7 +106,11 @@ public final class CpuScheduler implements AutoCloseable {
 
     /** Whether even small jobs queue here. Then nodes are late because all are busy, and work done twice does harm. */
     public boolean isOverloaded() {
-        return waitingShares.stream().filter(JobShare::isSmall).skip(2L * cores).findAny().isPresent();
+        return waitingShares.stream()
+                .filter(JobShare::isSmall)
+                .skip(2L * cores)
+                .findAny()
+                .isPresent();
     }
 
     public synchronized int largeJobsWaiting() {
@@ -130,8 +134,7 @@ public final class CpuScheduler implements AutoCloseable {
 
     /** As {@link JobShare#steps}, which it first raises if the job waits for cores that are getting on with others. */
     public long stepsOf(JobShare share) {
-        if (nanoClock.getAsLong() - movedAt < STANDSTILL.toNanos()
-                && waitingShares.contains(share)) {
+        if (nanoClock.getAsLong() - movedAt < STANDSTILL.toNanos() && waitingShares.contains(share)) {
             share.advanced();
         }
         return share.steps();

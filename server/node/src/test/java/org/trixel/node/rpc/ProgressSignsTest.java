@@ -16,6 +16,14 @@ import org.trixel.protocol.v1.Progress;
 
 class ProgressSignsTest {
     @Test
+    void aNodeWithManyCallsSendsFewerSignsButOneInThreeSeconds() {
+        assertThat(ProgressSigns.intervalAmong(0)).hasSeconds(1);
+        assertThat(ProgressSigns.intervalAmong(99)).hasSeconds(1);
+        assertThat(ProgressSigns.intervalAmong(100)).hasSeconds(2);
+        assertThat(ProgressSigns.intervalAmong(800)).hasSeconds(3);
+    }
+
+    @Test
     @Timeout(60)
     void workThatAdvancedBeforeTheFirstSignWasDueSendsIt() {
         AtomicLong steps = new AtomicLong();

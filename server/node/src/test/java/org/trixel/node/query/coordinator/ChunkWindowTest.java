@@ -22,6 +22,28 @@ class ChunkWindowTest {
 
     @Test
     @Timeout(30)
+    void aWindowThatWasClosedGrowsByOneForEachChunkThatEnds() {
+        AtomicInteger looks = new AtomicInteger();
+        ChunkWindow window = new ChunkWindow(() -> looks.getAndIncrement() == 0 ? 0 : Integer.MAX_VALUE);
+        Semaphore begun = new Semaphore(0);
+        try (TaskGroup dispatcher = new TaskGroup(1)) {
+            dispatcher.start(() -> {
+                while (true) {
+                    window.enter();
+                    begun.release();
+                }
+            });
+            for (int more : new int[] {1, 2, 2}) {
+                InterruptibleWaits.acquire(begun, more);
+                assertThat(InterruptibleWaits.tryAcquire(begun, Duration.ofMillis(100)))
+                        .isFalse();
+                window.leave();
+            }
+        }
+    }
+
+    @Test
+    @Timeout(30)
     void aChunkBeginsWhenAnotherEndsOrTheWindowGrows() {
         AtomicInteger size = new AtomicInteger(2);
         ChunkWindow window = new ChunkWindow(size::get);
