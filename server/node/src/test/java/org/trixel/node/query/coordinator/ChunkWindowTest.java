@@ -14,10 +14,32 @@ class ChunkWindowTest {
     @Test
     void theJobsOfABusySiteDivideAboutOneChunkForEachCore() {
         assertThat(ChunkWindow.sizeFor(60, 1, 1)).isEqualTo(Integer.MAX_VALUE);
-        for (int jobs = SiteOffload.BUSY; jobs <= 100; jobs++) {
+        for (int jobs = SiteChooser.BUSY; jobs <= 100; jobs++) {
             assertThat(jobs * ChunkWindow.sizeFor(60, jobs, 1)).isBetween(60, Math.max(90, 2 * jobs));
         }
         assertThat(ChunkWindow.sizeFor(1, 10_000, StripePlan.MAX_STRIPES)).isEqualTo(1);
+    }
+
+    @Test
+    @Timeout(30)
+    void aWindowThatWasClosedGrowsByOneForEachChunkThatEnds() {
+        AtomicInteger looks = new AtomicInteger();
+        ChunkWindow window = new ChunkWindow(() -> looks.getAndIncrement() == 0 ? 0 : Integer.MAX_VALUE);
+        Semaphore begun = new Semaphore(0);
+        try (TaskGroup dispatcher = new TaskGroup(1)) {
+            dispatcher.start(() -> {
+                while (true) {
+                    window.enter();
+                    begun.release();
+                }
+            });
+            for (int more : new int[] {1, 2, 2}) {
+                InterruptibleWaits.acquire(begun, more);
+                assertThat(InterruptibleWaits.tryAcquire(begun, Duration.ofMillis(100)))
+                        .isFalse();
+                window.leave();
+            }
+        }
     }
 
     @Test
