@@ -34,7 +34,10 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [One rule for deleting pieces](decisions/deleting-pieces.md)
 - [Scanning a dense field](decisions/dense-scan.md)
 - [Differences for smooth fields](decisions/differences.md)
+- [Direct reads, and what a tile and a call cost outside the scan](decisions/direct-reads.md)
 - [Ratis never repairs a log](decisions/disk-errors.md)
+- [The tests by which the readers find a doubt in a file](decisions/doubts-in-files.md)
+- [Taking the client off a large job's critical path](decisions/drop-behind.md)
 - [How values are encoded](decisions/encodings.md)
 - [Means that are stamped at their end](decisions/end-stamps.md)
 - [Bounding what one log entry costs](decisions/entry-limits.md)
@@ -127,6 +130,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [One table of health for each site](decisions/site-health.md)
 - [Skew on 180 and 1,000 nodes](decisions/skew-at-scale.md)
 - [What a cell costs between the file and its piece](decisions/slab-coding.md)
+- [The slowest shapes, in the engine that we have](decisions/slowest-shapes.md)
 - [Small jobs beside large ones, at ten years](decisions/small-jobs-at-ten-years.md)
 - [The main job's scan, a third time](decisions/sparse-scan.md)
 - [Stages and running values](decisions/stages.md)
@@ -704,6 +708,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [An attempt to get two answers from one full name](bugs/one-name-one-answer.md)
 - [An independent attempt on the stored readings](bugs/ordinary-files-attempt.md)
 - [A small ingest stream held more than it had reserved](bugs/padded-slabs-kept.md)
+- [A node was sent the same pages twice](bugs/pages-sent-twice.md)
 - [The reference failed when two threads parsed at once](bugs/parser-in-two-threads.md)
 - [A node that went mute](bugs/pinned-carriers.md)
 - [A replaced seat that still lagged](bugs/replaced-seats.md)
