@@ -81,9 +81,11 @@ def test_only_the_rows_that_pass_leave_the_nodes(strict):
 
 def test_what_the_nodes_lack_is_bounded(store, strict, data):
     xr.testing.assert_equal((store["track"].wind * 2).cumsum("obs").compute(), (data["track"].wind * 2).cumsum("obs"))
-    for values in strict["track"].wind, strict["track"].wind * 2, strict["curved"].heat:
+    for values in strict["track"].wind, strict["track"].wind * 2:
         with pytest.raises(tx.Refused, match="cannot compute cumsum.*max_cell_bytes"):
             values.cumsum()
+    with pytest.raises(tx.Refused, match="cannot compute cumsum.*max_cell_bytes"):
+        strict["curved"].heat.cumsum().compute()
     with pytest.raises(tx.Refused, match="max_bytes"):
         (store["track"].wind * 2).compute(max_bytes=1000)
 
@@ -100,3 +102,12 @@ def test_operands_are_fetched_at_one_snapshot(store, data, monkeypatch):
 
     monkeypatch.setattr(rows, "fetched", fetched_and_replaced)
     assert wind.equals(wind)
+
+
+def test_a_swaths_rows_and_dates_have_xarrays_names(store, strict, data):
+    wind, plain = store["track"].wind, data["track"].wind
+    assert strict["track"].wind.sum("obs").compute() == plain.sum("obs")
+    np.testing.assert_array_equal(wind[wind > 9], plain[plain > 9])
+    for name in "day", "dayofweek":
+        found, wanted = (x.groupby(getattr(x.time.dt, name)).max() for x in (wind, plain))
+        xr.testing.assert_equal(found, wanted)

@@ -13,7 +13,7 @@ from trixel.errors import Error, Refused, bad_job
 from trixel.labelled import groups, methods, sources
 from trixel.lazy.duck import Deferred
 
-GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.Grouping
+GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.LazyGroups
 ERRORS = TypeError, KeyError, IndexError, OverflowError, ValueError
 
 
@@ -28,10 +28,20 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
         # In arithmetic on chunked groups, xarray would give the other operand to Dask.
         arguments = [_deferred(each) for each in arguments]
     first, *others = arguments
+    if name in ("isel", "[]"):
+        # xarray would take one lazy position for an array of them.
+        others, options = mapped(
+            lambda each: loaded(each) if getattr(each, "dims", None) == () else each, [others, options]
+        )
+        arguments = [first, *others]
+    if name == "sel" and isinstance(first, xr.DataArray | xr.Dataset):
+        others, options = mapped(loaded, [others, options])
+        arguments = [first, *others]
+        _check_kinds(first, dict(*others[:1], **options))
     if name == "sel" and job is not None:
         parent, labels = sources.with_jobs_selection(first, dict(*others, **options), job)
         return parent.sel(labels)
-    if name in ("groupby", "groupby_bins") and (grouping := groups.of_lazy_key(first, name, others, options)):
+    if name in ("groupby", "groupby_bins") and (grouping := groups.of_lazy_keys(first, name, others, options)):
         return grouping
     if name in methods.BY_NAME and isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
         if (result := methods.BY_NAME[name](*arguments, **options)) is not NotImplemented:
@@ -66,7 +76,15 @@ def loaded(x: Any) -> Any:
     return x.copy(data=x.values) if isinstance(x, xr.DataArray) and isinstance(x.data, Deferred) else x
 
 
+def _check_kinds(x: xr.DataArray | xr.Dataset, labels: dict[Any, Any]) -> None:
+    """Stored whole numbers are float64 here, and xarray would cast a duration to that."""
+    for name, label in labels.items():
+        if name in x.indexes and x[name].dtype.kind == "f" and getattr(label, "dtype", x[name].dtype).kind in "mM":
+            raise KeyError(f"The labels of '{name}' are bare numbers, so none is {label!r}.")
+
+
 def _check_overlap(result: Any, operands: Sequence[Any]) -> None:
+    operands = [each._original_obj if isinstance(each, GroupBy) else each for each in operands]
     grids = [each for each in operands if isinstance(each, xr.DataArray | xr.Dataset)]
     for name in result.dims if isinstance(result, xr.DataArray | xr.Dataset) else ():
         lengths = [each.sizes[name] for each in grids if name in each.indexes and name in each.dims]
@@ -80,9 +98,9 @@ def _check_overlap(result: Any, operands: Sequence[Any]) -> None:
 def reduced(
     x: Any, grouped: Any, plain: Callable[[], Any], name: str, arguments: Sequence[Any], options: dict[str, Any]
 ) -> Any:
-    """`grouped` is xarray's groups or windows of `x`, or a lazy `Grouping`, of which `plain` gives xarray's."""
-    if isinstance(grouped, GroupBy | groups.Grouping) and sources.nodes_in(x):
-        groupings = [grouped] if isinstance(grouped, groups.Grouping) else groups.of_xarray(grouped)
+    """`grouped` is xarray's groups or windows of `x`, or `LazyGroups`, of which `plain` gives xarray's."""
+    if isinstance(grouped, groups.LazyGroups) or (isinstance(grouped, GroupBy) and sources.nodes_in(x)):
+        groupings = grouped.groupings if isinstance(grouped, groups.LazyGroups) else groups.of_xarray(grouped)
         if (result := groups.reduced(x, groupings, name, arguments, options)) is not NotImplemented:
             return result
     if isinstance(grouped, Weighted) and name == "mean":

@@ -4,16 +4,19 @@ Each is here in numpy's steps. xarray still gives the labels. One that gives `No
 """
 
 from collections.abc import Callable, Hashable, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
 from trixel.lazy import cellwise, graph, reductions
-from trixel.lazy.duck import Deferred
+from trixel.lazy.duck import Deferred, Lookup
 from trixel.lazy.graph import Key, Node
 from trixel.lazy.windows import Span, rolling_reduction
 from trixel.query.aggregates import METHODS
+
+_SPARE = "__spare__"
 
 
 def node_of(x: xr.DataArray | xr.Variable) -> Node:
@@ -23,7 +26,7 @@ def node_of(x: xr.DataArray | xr.Variable) -> Node:
 def _each(method: Callable[..., Any]) -> Callable[..., Any]:
     """The method is given xarray's own lazy result and one variable, and gives that variable's values."""
 
-    def replaced(x: Any, *arguments: Any, **options: Any) -> Any:
+    def replaced(x: Any, /, *arguments: Any, **options: Any) -> Any:
         result = getattr(x, method.__name__.lstrip("_"))(*arguments, **options)
         return with_values(result, x, lambda own, old: method(own, old, *arguments, **options))
 
@@ -99,6 +102,7 @@ def as_numbers(labels: Any, origin: Any = None) -> Any:
 def _interp(
     result: xr.DataArray,
     x: xr.DataArray,
+    /,
     coords: Any = None,
     method: str = "linear",
     assume_sorted: bool = False,
@@ -144,6 +148,13 @@ def _interp(
     return interpolated({}, list(wanted))
 
 
+def _interp_like(x: Any, other: Any, method: str = "linear", **options: Any) -> Any:
+    coords = {name: other[name] for name in x.dims if name in other.indexes}
+    if options or any(each.dtype.kind not in "iufM" for each in coords.values()):
+        return NotImplemented
+    return _interp(x, coords, method)
+
+
 def weighted_mean(
     x: Any, weights: xr.DataArray, dim: Any = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
 ) -> Any:
@@ -176,10 +187,31 @@ def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **opti
         at = labels.where(y.notnull()).transpose(*y.dims)
         node = graph.reduced("slope", [node_of(y), node_of(at)], [y.get_axis_num(dim)], float)
         slope = xr.Variable([each for each in y.dims if each != dim], Deferred(node))
-        both = xr.Variable.concat([slope, y.mean([dim]) - slope * at.mean([dim])], "degree")
+        mean, centre = y.mean([dim]), at.mean([dim])
+        # Of the lines through a lone value, xarray gives the shortest once it has scaled its columns.
+        slope = slope.fillna(mean * centre / (centre**2 + (labels.values**2).mean()))
+        both = xr.Variable.concat([slope, mean - slope * centre], "degree")
         found[f"{name}_polyfit_coefficients" if name else "polyfit_coefficients"] = both
     coords = {name: each for name, each in x.coords.items() if name in x.dims and name != dim}
     return xr.Dataset(found, coords | {"degree": [1, 0]}, x.attrs)
+
+
+def _label_of_extreme(name: str, x: Any, dim: Any = None, **options: Any) -> Any:
+    """xarray's own first fills the series that have no value, which would take a stage and a second scan."""
+    if dim is None and len(x.dims) != 1:
+        return NotImplemented
+
+    def values(own: xr.DataArray, array: xr.DataArray) -> Any:
+        if array.dtype.kind != "f" or dim not in array.dims or not array.size or options.keys() - {"keep_attrs"}:
+            return NotImplemented
+        node = graph.reduced(name.replace("idx", "arg"), [node_of(array)], [array.dims.index(dim)], int, empty=0)
+        positions = xr.Variable([each for each in array.dims if each != dim], Deferred(node))
+        labels = xr.Variable([dim], Lookup(graph.local(array[dim].values)))
+        return labels[(positions,)].where(array.variable.count([dim]) > 0).astype(own.dtype)
+
+    # xarray cannot pick by one lazy position, so a series needs a further dimension.
+    dim, x = dim or next(iter(x.dims)), x.expand_dims(_SPARE)
+    return with_values(getattr(x, name)(dim, **options), x, values).squeeze(_SPARE)
 
 
 def _where(x: Any, cond: Any, *others: Any, drop: bool = False, **options: Any) -> Any:
@@ -248,9 +280,11 @@ BY_NAME: dict[str, Callable[..., Any]] = {
     "quantile": _quantile,
     "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
     "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
+    **{name: partial(_label_of_extreme, name) for name in ("idxmin", "idxmax")},
     "interp": _interp,
+    "interp_like": _interp_like,
     "interpolate_na": _gaps_interpolated,
     "polyfit": _polyfit,
     "where": _where,
-    "chunk": lambda x, *_, **__: x.copy(deep=False),
+    "chunk": lambda x, /, *_, **__: x.copy(deep=False),
 }

@@ -46,6 +46,8 @@ class Deferred(NDArrayOperatorsMixin):
                     return Deferred(result)
                 target.node = cellwise.astype(result, target.dtype)
                 return target
+        if method == "__call__" and (found := functions.of_numbagg(ufunc, _recorded(operands), options)):
+            return Deferred(found)
         return _at_once(ufunc if method == "__call__" else getattr(ufunc, method), operands, options)
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, options: dict[str, Any]) -> Any:
@@ -125,12 +127,18 @@ def _computed(nodes: list[Node], otherwise: str | None = None) -> list[Values]:
     return evaluation.computed(nodes, None if is_answer else operation)
 
 
-class _Lookup(Deferred, ExplicitlyIndexed):
+class Lookup(Deferred, ExplicitlyIndexed):
     """xarray picks from an array by lazy positions only if it does its own indexing, as for `idxmax`."""
 
     @property
     def vindex(self) -> IndexCallable:
         return IndexCallable(lambda key: self[key.tuple])
+
+    @property
+    def oindex(self) -> IndexCallable:
+        """Of labels, which have one axis."""
+        assert self.ndim == 1
+        return self.vindex
 
 
 def _replaced(value: Any, change: Callable[[Any], Any]) -> Any:
@@ -164,7 +172,7 @@ class _Manager(ChunkManagerEntrypoint[Any]):
         return tuple((length,) for length in shape)
 
     def from_array(self, data: Any, chunks: Any, **_: Any) -> Deferred:
-        return _Lookup(cellwise.node_of(data))
+        return Lookup(cellwise.node_of(data))
 
     def compute(self, *data: Any, **_: Any) -> tuple[Any, ...]:
         values = iter(_computed([each.node for each in data if isinstance(each, Deferred)]))

@@ -12,11 +12,11 @@ import xarray as xr
 from trixel import times
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import Refused
-from trixel.jobs import MAX_BYTES, Submission
+from trixel.jobs import MAX_BYTES, as_in_numpy
 from trixel.lazy import graph, in_numpy
 from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.lazy.lowering import Lowering
-from trixel.lazy.places import Placed, Source, positions_in, wrapped
+from trixel.lazy.places import CURVED, Placed, Source, positions_in, wrapped
 from trixel.lazy.plans import Plan, reads_cells
 from trixel.query.area import MICRO
 from trixel.query.frames import public_name
@@ -83,9 +83,7 @@ def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Valu
 
 def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current: Run) -> dict[Node, Values]:
     # A shift has no partner at one end, say, and the user asked for no match.
-    result = Submission(catalog, query, finish=lambda result: result).compute(
-        max(current.max_bytes, MAX_BYTES), warns=False
-    )
+    result = as_in_numpy(catalog, query, max(current.max_bytes, MAX_BYTES), finish=lambda result: result, warns=False)
     current.attributes.append(result.attrs)
     return {node: at_places(result[f"value{n}"], node, placed) for n, (node, placed) in enumerate(nodes.items())}
 
@@ -93,6 +91,13 @@ def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current:
 def at_places(result: xr.DataArray, node: Node, placed: Placed) -> Values:
     """A job's values, as the node's. It fails if one is absent, so that the two cannot differ on labels in silence."""
     index, labels = [], {public_name(name): each for name, each in placed.labels.items()}
+    if placed.is_curved:
+        numbers = {name: (each, np.arange(result.sizes[each]) / MICRO) for name, each in CURVED.items()}
+        result = (
+            result.reset_coords(drop=True)
+            .assign_coords(numbers)
+            .swap_dims({each: name for name, each in CURVED.items()})
+        )
     for name in result.dims:
         own = result[name].values
         own = times.millis_of(own) if name == "time" else (own * MICRO).round() if name in ("lat", "lon") else own
@@ -104,6 +109,6 @@ def at_places(result: xr.DataArray, node: Node, placed: Placed) -> Values:
     assert not labels, labels
     values = in_numpy.picked(result.values, tuple(index), len(node.shape))
     values = values if placed.gaps is None else np.where(placed.gaps, placed.fill, values)
-    if isinstance(node, Reduced) and node.function.startswith("arg") and np.isnan(values).any():
+    if isinstance(node, Reduced) and node.function.startswith("arg") and not node.options and np.isnan(values).any():
         raise ValueError("All-NaN slice encountered")
     return values.astype(node.dtype, copy=False) if node.dtype.kind == "f" else np.nan_to_num(values).astype(node.dtype)

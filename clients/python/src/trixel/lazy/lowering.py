@@ -12,14 +12,15 @@ import numpy as np
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, drivers, graph, groupings, rewrites, tables
+from trixel.lazy import arithmetic, drivers, fusion, graph, groupings, rewrites, shortcuts, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
 from trixel.lazy.places import Placed, Source, covering, used, wrapped
 from trixel.lazy.tables import Dates, Field
-from trixel.query import aggregates, grouping
+from trixel.query import aggregates, grouping, logic
 from trixel.query.area import Area
 from trixel.query.expression import (
     EARLIER,
+    HOLDS,
     NULL,
     SO_FAR,
     Expression,
@@ -53,6 +54,10 @@ class _NotAlongTimeError(LackingError):
         self.scan = node
 
 
+class _SharedVisitError(Exception):
+    """One cell is visited for several places of the result, at which something else differs."""
+
+
 class _LargeTableError(LackingError):
     def __init__(self, table: Local, user: Node, driver: drivers.Driver) -> None:
         super().__init__(user)
@@ -66,6 +71,7 @@ class Lowering:
     def __init__(self, coverage: PinnedCoverage, *, is_last_resort: bool = False) -> None:
         self.coverage, self._is_last_resort = coverage, is_last_resort
         self._known: dict[Node, Placed | LackingError] = {}
+        self._fused: dict[Node, Placed | None] = {}
 
     def placed(self, node: Node) -> Placed:
         if node not in self._known:
@@ -94,21 +100,34 @@ class Lowering:
             case Windowed():
                 return self._windowed(node)
             case Cellwise() | Scanned():
-                return self.placed(graph.each_alone(node))
+                return self.fused(node) or self.placed(graph.each_alone(node))
         raise LackingError(node)
+
+    def fused(self, node: Node) -> Placed | None:
+        """A formula of several reductions that share one scan, as one entry of their job."""
+        if node not in self._fused:
+            try:
+                self._fused[node] = fusion.fused(node, self.placed)
+            except (LackingError, Refused):
+                self._fused[node] = None
+        return self._fused[node]
 
     def _reduced(self, node: Reduced) -> Placed:
         staged: dict[Node, Node] = {}
+        node, shares_visits = rewrites.with_levels_unrolled(node), True
         while True:
             try:
-                return _Job(self, node, staged).placed()
+                return _Job(self, node, staged, shares_visits=shares_visits).placed()
+            except _SharedVisitError:
+                shares_visits = False
             except _NotAlongTimeError as error:
                 scan = error.scan
                 length = scan.shape[scan.axis]
                 is_affordable = length <= _SHORT_AXIS or (self._is_last_resort and length * scan.size <= _MAX_VISITS)
                 if not is_affordable or scan.restarts or scan.function == "cumprod":
                     raise LackingError(scan) from None
-                staged[scan] = rewrites.over_earlier_places(scan)
+                with graph.named(scan.operation):
+                    staged[scan] = rewrites.over_earlier_places(scan)
             except _LargeTableError as error:
                 origin = next(each for each in graph.walk(node) if isinstance(each, Source))
                 parts = (
@@ -118,7 +137,7 @@ class Lowering:
                 )
                 if parts is None:
                     raise
-                node = rewrites.substituted(node, error.table, parts)
+                node = rewrites.substituted(node, {error.table: parts})
                 staged = {}
 
     def _windowed(self, node: Windowed) -> Placed:
@@ -154,15 +173,24 @@ class Lowering:
 
 
 class _Job:
-    """`staged` has steps that it is to read from a stage, each with the node that gives the same values."""
+    """`staged` has steps that it is to read from a stage, each with the node that gives the same values.
 
-    def __init__(self, lowering: Lowering, node: Reduced, staged: dict[Node, Node]) -> None:
+    If it `shares_visits`, a label that the result has twice is computed once.
+    """
+
+    def __init__(self, lowering: Lowering, node: Reduced, staged: dict[Node, Node], *, shares_visits: bool) -> None:
+        self._distinct_axes = node.axes if shares_visits else range(len(node.arguments[0].shape))
+        self._shares_visits = shares_visits
         self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
         staged = rewrites.too_large(node.inputs) | staged
-        steps = list(
-            graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned) and each not in staged)
-        )
+
+        def is_written_out(step: Node) -> bool:
+            if step not in staged and lowering.fused(step):
+                staged[step] = step
+            return isinstance(step, Cellwise | Scanned) and step not in staged
+
+        steps = list(graph.walk(*node.inputs, into=is_written_out))
         if lacking := next((each for each in steps if not isinstance(each, Cellwise | Scanned | View | Local)), None):
             raise LackingError(lacking)
         views = {x: lowering.placed(staged.get(x, x)) for x in steps if isinstance(x, View) or x in staged}
@@ -187,7 +215,7 @@ class _Job:
 
     def _best_driver(self) -> drivers.Driver:
         def candidate(view: Node) -> drivers.Driver:
-            return drivers.as_driver(self._views[view], self._node.arguments[0], self._node.axes)
+            return drivers.as_driver(self._views[view], self._node.arguments[0], self._distinct_axes)
 
         view, best = max(((view, candidate(view)) for view in self._views), key=lambda each: each[1].rank)
         if best.unfit:
@@ -238,9 +266,15 @@ class _Job:
         shape = self._cells.source.shape
         if name == "time":
             return list(Dates(labels, shape.calendar, is_noleap=shape.is_noleap).fields())
+        if shape.is_curvilinear:
+            raise LackingError(self._node)
         return tables.place_fields(name, labels)
 
     def _table(self, values: Values, known: Values | None = None) -> Expression:
+        if self._driver.placed.is_curved and any(
+            {*self._dimensions.get(axis, ())} & {*MAP} for axis in varying(values)
+        ):
+            return self._table_on_curves(values, known)
         for axis in {*varying(values)} - self._fields.keys():
             labels = self._driver.labels
             self._fields[axis] = (
@@ -248,7 +282,36 @@ class _Job:
                 if axis in self._loops
                 else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
             )
-        return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+        try:
+            return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+        except tables.TooLargeError:
+            visited = (
+                self._driver.labels[name]
+                for axis in varying(values)
+                for name in self._dimensions.get(axis, ())
+                if name == "time" or len(self._dimensions[axis]) == 1
+            )
+            if self._shares_visits and any(len(used(each)) < np.count_nonzero(~np.isnan(each)) for each in visited):
+                raise _SharedVisitError from None
+            raise
+
+    def _table_on_curves(self, values: Values, known: Values | None) -> Expression:
+        """It must depend on the latitude alone, or on the longitude."""
+        placed, (rows, columns) = self._driver.placed, (self._driver.labels[name] for name in MAP)
+        shape = np.broadcast_shapes(rows.shape, columns.shape)
+        if (
+            not placed.curves
+            or known is not None
+            or np.broadcast_shapes(shape, values.shape) != shape
+            or np.isnan(rows + columns).any()
+        ):
+            raise LackingError(self._node)
+        north, east = placed.curves()[:, rows.astype(int), columns.astype(int)].reshape(2, -1).astype(float)
+        fields = tables.place_fields("lat", north) + tables.place_fields("lon", wrapped(east))
+        try:
+            return tables.table(np.broadcast_to(values, shape).ravel(), [fields])
+        except tables.TooLargeError:
+            raise LackingError(self._node) from None
 
     def _is_selected(self, name: str) -> Expression | None:
         """A test of the job's cells along one dimension, unless all of them are wanted."""
@@ -260,15 +323,20 @@ class _Job:
         if node not in self._formulas:
             found = None
             match node:
+                case Local() if node.dtype.kind == "f" and np.isinf(node.values).any():
+                    raise LackingError(replace(node, operation="an infinity"))
                 case Local() if node.dtype.kind in "biuf":
                     try:
                         found = self._table(node.values)
+                        found = call(HOLDS, found) if node.dtype == bool and node.values.size > 1 else found
                     except tables.TooLargeError:
                         raise _LargeTableError(node, self._node, self._driver) from None
                 case _ if node in self._read_whole:
                     found = self._read(node) if node in self._views else NULL
                 case Cellwise():
-                    found = arithmetic.formula(node, [self._formula(each) for each in node.arguments])
+                    found = arithmetic.formula(
+                        node, [self._formula(each) for each in arithmetic.finite_arguments(node)]
+                    )
                 case Scanned():
                     found = self._scan(node)
             if found is None:
@@ -325,6 +393,8 @@ class _Job:
         node, driver, source = self._node, self._driver, self._cells.source
         kept = [name for axis in node.kept for name in self._dimensions.get(axis, [])]
         space = [name for name in MAP if name in kept]
+        if len(space) == 1 and source.shape.is_curvilinear:
+            raise LackingError(node)
         keep = space[0] if len(space) == 1 and source.shape.space == MAP else None
         frame = Reduction(self._cells, "step" if "time" in kept else None, Grid(source) if space else None, keep)
         ndim = len(node.shape)
@@ -376,9 +446,9 @@ class _Job:
         }
         # Each place along a pooled axis counts, even if the values are the same at all.
         masks += [call("==", loop, loop) for loop in looped.values() if loop.dimension not in all_levels(x)]
-        x = reduce(lambda value, mask: call("if", mask, value, NULL), masks, x)
         pooled = frozenset(loop.dimension for axis, loop in looped.items() if axis in node.axes)
-        query = grouping.reduced(Pooling(frame, pooled), {"value": self._aggregate(x)})
+        pooling = Pooling(frame, pooled)
+        query = grouping.reduced(pooling, {"value": self._aggregate(x, masks, pooling)})
         for axis, loop in self._loops.items():
             if loop in query.kept():
                 labels[loop.dimension] = along(np.array(loop.values, float), node.kept.index(axis), ndim)
@@ -392,7 +462,12 @@ class _Job:
     def _on_new_grid(self) -> dict[str, tuple[int, range, Values]]:
         """If keys make even blocks of the map: for `lat` and `lon`, the result's axis, the centres and each group's."""
         node, found = self._node, {}
-        if not node.keys or node.options == drivers.AS_LEVELS or self._driver.placed.query.on_cells()[0].area != Area():
+        if (
+            self._driver.placed.is_curved
+            or not node.keys
+            or node.options == drivers.AS_LEVELS
+            or self._driver.placed.query.on_cells()[0].area != Area()
+        ):
             return {}
         for axis, names in self._dimensions.items():
             if names not in (["lat"], ["lon"]):
@@ -410,8 +485,14 @@ class _Job:
                 found[names[0]] = (choices[0][0], *even)
         return found if len(found) == 2 and any(own >= len(node.kept) for own, _, _ in found.values()) else {}
 
-    def _aggregate(self, x: Expression) -> Expression:
+    def _aggregate(self, x: Expression, masks: list[Expression], pooling: Pooling) -> Expression:
+        def masked(x: Expression) -> Expression:
+            return reduce(lambda value, mask: call("if", mask, value, NULL), masks, x)
+
         function, options = self._node.function, self._node.options
+        if len(self._node.arguments) == 1 and (found := shortcuts.quicker(function, x, masked, pooling)):
+            return found
+        x = masked(logic.unless_missing(x) if function == "sum" else x)
         match function:
             case "sum":
                 total = aggregates.aggregate("sum")(x)

@@ -36,6 +36,8 @@ CYCLES = {
 # A job's own cycle counts 29 February, so this one is classes of its field.
 NOLEAP_DAYS = CYCLES["day_of_year"]._replace(field="day_of_365", values=range(1, 366))
 MAP = ("lat", "lon")
+# The dimension of a swath's cells.
+ROW = "obs"
 SAME_CELL = (("match", "cell"),)
 TWIN_SUFFIX = "__or_gap"
 
@@ -264,6 +266,12 @@ class Reduction:
         """Whether xarray has these groups too. It has no boxes, regions or classes."""
         keeps_space = not self.regrid and self.space in (None, Grid(self.cells.source))
         return keeps_space and all(classes.name in CYCLES for classes in self.classes)
+
+    @property
+    def is_xarrays(self) -> bool:
+        """Whether xarray has these groups, and those of every stage that drives them."""
+        stage = source.reduction if isinstance(source := self.cells.source, Stage) else None
+        return self.is_by_time_alone and (stage is None or (isinstance(stage, Reduction) and stage.is_xarrays))
 
     @property
     def has_cycles(self) -> bool:

@@ -36,7 +36,7 @@ record ChunkStreams(
         JobLimits limits,
         JobLeaseRenewer leases,
         JobQueue queue,
-        SiteOffload siteOffload,
+        SiteChooser siteChooser,
         NearLimitPolicy nearLimit,
         MemoryPool relays) {
     /** The most that is buffered for one call to a merger, in blocks that the client has not yet taken. */
@@ -178,22 +178,27 @@ record ChunkStreams(
                         && network.isAtThisSite(placement.owners().getFirst()))
                 .toList();
         return new ChunkDispatcher(network, placement, relayMemory, traffic)
+                .asSmallIf(shareOf(plan).isSmall())
                 .favouring(
                         plan.job().mayReuse()
                                 ? SiteAffinity.favouritesOf(
                                         plan, catalog.federation().sites())
                                 : _ -> "")
                 .sharedWith(
-                        otherSites, pathOf(plan).remoteShare(), plan.record().getDetached());
+                        otherSites,
+                        siteChooser::isIdle,
+                        pathOf(plan).remoteShare(),
+                        plan.record().getDetached());
     }
 
     /** A small job overtakes the large ones, so for it the site is never busy. */
     private int rivalsOf(JobPlan plan) {
-        return shareOf(plan).isSmall() ? 0 : siteOffload.largeJobsHere();
+        return shareOf(plan).isSmall() ? 0 : siteChooser.largeJobsHere();
     }
 
     private IntSupplier windowFor(JobPlan plan, int calls) {
-        return () -> ChunkWindow.sizeFor(siteCores(), rivalsOf(plan), calls);
+        return ChunkWindow.closedWhile(
+                network::isSiteCold, shareOf(plan), () -> ChunkWindow.sizeFor(siteCores(), rivalsOf(plan), calls));
     }
 
     private ResultPath pathOf(JobPlan plan) {
@@ -215,7 +220,7 @@ record ChunkStreams(
     }
 
     private MergerPlacement placement(JobPlan plan, boolean isResumed) {
-        return MergerPlacement.of(plan, isResumed, network, catalog, limits, siteOffload, nearLimit);
+        return MergerPlacement.of(plan, isResumed, network, catalog, limits, siteChooser, nearLimit);
     }
 
     static JobShare shareOf(JobPlan plan) {

@@ -2,7 +2,10 @@ package org.trixel.node.query.coordinator;
 
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
@@ -17,9 +20,14 @@ final class ChunkWindow {
 
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration MAX_WAIT_FOR_WARMTH = Duration.ofMinutes(1);
+
     private final IntSupplier size;
     private final Semaphore left = new Semaphore(0);
     private int underWay;
+
+    /** Held jobs all begin at once, before any is counted, so a window that was closed opens only as its chunks end. */
+    private long slowStart = Integer.MAX_VALUE;
 
     ChunkWindow(IntSupplier size) {
         this.size = size;
@@ -27,17 +35,45 @@ final class ChunkWindow {
 
     /** @param calls how many share the job's chunks */
     static int sizeFor(int siteCores, int largeJobs, int calls) {
-        return largeJobs < SiteOffload.BUSY
+        return largeJobs < SiteChooser.BUSY
                 ? Integer.MAX_VALUE
                 : Math.ceilDiv(Math.max(MIN_CHUNKS, Math.ceilDiv(siteCores, largeJobs)), calls);
     }
 
+    /**
+     * A large job begins no chunk while its site is cold. It would run many times slower, and keep the site from warming up
+     * and from serving small jobs. The wait counts as the job's progress.
+     */
+    static IntSupplier closedWhile(BooleanSupplier isSiteCold, JobShare job, IntSupplier size) {
+        IdleTimeout patience = new IdleTimeout(MAX_WAIT_FOR_WARMTH);
+        return () -> {
+            if (job.isSmall() || patience.isOver() || !isSiteCold.getAsBoolean()) {
+                return size.getAsInt();
+            }
+            job.advanced();
+            return 0;
+        };
+    }
+
     void enter() {
-        underWay -= left.drainPermits();
-        while (underWay >= size.getAsInt()) {
-            underWay -= InterruptibleWaits.tryAcquire(left, CHECK_INTERVAL) ? 1 : 0;
+        ended(left.drainPermits());
+        while (underWay >= limit()) {
+            ended(InterruptibleWaits.tryAcquire(left, CHECK_INTERVAL) ? 1 : 0);
         }
         underWay++;
+    }
+
+    private long limit() {
+        int now = size.getAsInt();
+        if (now == 0) {
+            slowStart = 1;
+        }
+        return Math.min(now, slowStart);
+    }
+
+    private void ended(int chunks) {
+        underWay -= chunks;
+        slowStart += chunks;
     }
 
     void leave() {

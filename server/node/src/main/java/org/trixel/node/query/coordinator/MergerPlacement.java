@@ -76,7 +76,7 @@ record MergerPlacement(
             PeerNetwork network,
             CatalogView catalog,
             JobLimits limits,
-            SiteOffload offload,
+            SiteChooser offload,
             NearLimitPolicy nearLimit) {
         Member self = network.self();
         Federation federation = catalog.federation();
@@ -129,9 +129,10 @@ record MergerPlacement(
         return list;
     }
 
-    /** For a hedged request, which must not begin with the straggler. */
-    List<Candidates> forLateChunk(int chunk) {
-        return list(chunk + 1, Optional.empty());
+    /** For a hedge at this site. It waits for no tile, and keeps to its site if the first must for the chunk's sake. */
+    Terms termsBeside(Member first, Terms given) {
+        boolean isOnlyShared = !first.site().equals(self.site()) && wholeSites.isEmpty();
+        return given == Terms.WITHIN_SITE && !isOnlyShared ? Terms.WITHIN_SITE : Terms.OFFLOADED;
     }
 
     private List<Candidates> list(int turn, Optional<Member> quieter) {

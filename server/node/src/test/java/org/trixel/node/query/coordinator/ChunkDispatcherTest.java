@@ -14,25 +14,28 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ChunkDone;
-import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.Obstacle;
 import org.trixel.protocol.v1.PeersGrpc;
-import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Progress;
 
 class ChunkDispatcherTest {
@@ -50,10 +53,6 @@ class ChunkDispatcherTest {
         FakeNetwork network = new FakeNetwork();
         CountDownLatch othersHang = new CountDownLatch(2);
         Set<Integer> mergedHere = ConcurrentHashMap.newKeySet();
-        network.routes.unary(
-                ClientsGrpc.getPingMethod(),
-                PEER,
-                _ -> Pong.newBuilder().setReady(true).build());
         network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, _) -> {
             if (request.getStayAtSite()) {
                 othersHang.countDown();
@@ -66,7 +65,7 @@ class ChunkDispatcherTest {
                 new MergerPlacement(network.self(), List.of(network.self()), Optional.empty(), Optional::empty);
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
-                .sharedWith(List.of("b", "c"), 0.5, /* areKept= */ false)
+                .sharedWith(List.of("b", "c"), _ -> true, 0.5, /* areKept= */ false)
                 .mergeAll(
                         new ChunkSelection(FetchRequest.getDefaultInstance(), 6),
                         MergeRequest.getDefaultInstance(),
@@ -80,10 +79,6 @@ class ChunkDispatcherTest {
     void thisSiteLeavesTheOthersTheirShareThoughItHasRoomForAllChunks() {
         FakeNetwork network = new FakeNetwork();
         CountDownLatch othersHaveTheirs = new CountDownLatch(2);
-        network.routes.unary(
-                ClientsGrpc.getPingMethod(),
-                PEER,
-                _ -> Pong.newBuilder().setReady(true).build());
         network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, _) -> {
             if (request.getStayAtSite()) {
                 othersHaveTheirs.countDown();
@@ -94,7 +89,7 @@ class ChunkDispatcherTest {
                 new MergerPlacement(network.self(), List.of(network.self(), A2), Optional.empty(), Optional::empty);
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
-                .sharedWith(List.of("b", "c"), 0.5, /* areKept= */ false)
+                .sharedWith(List.of("b", "c"), _ -> true, 0.5, /* areKept= */ false)
                 .mergeAll(
                         new ChunkSelection(FetchRequest.getDefaultInstance(), 3),
                         MergeRequest.getDefaultInstance(),
@@ -168,6 +163,71 @@ class ChunkDispatcherTest {
                         MergeRequest.newBuilder().setTimeoutMillis(6000).build(),
                         _ -> frames::add);
         return frames;
+    }
+
+    @Test
+    @Timeout(60)
+    void aQuietMergerIsPingedAndItsChunkIsHedgedOnceItIsDown() {
+        FakeNetwork network = new FakeNetwork();
+        network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, replies) -> {
+            if (!request.getSkipCache()) {
+                // It waits for memory, which is no standstill.
+                replies.accept(JobFrame.newBuilder()
+                        .setProgress(Progress.newBuilder().setObstacle(Obstacle.getDefaultInstance()))
+                        .build());
+                Threads.until(() -> network.doubted.contains(A2));
+                network.fitness.put(A2, Fitness.DOWN);
+                InterruptibleWaits.sleep(Duration.ofDays(1));
+            }
+            replies.accept(DONE);
+        });
+        List<JobFrame> frames = new CopyOnWriteArrayList<>();
+        MergerPlacement placement =
+                new MergerPlacement(network.self(), List.of(A2, network.self()), Optional.empty(), Optional::empty);
+
+        new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
+                .asSmallIf(true)
+                .mergeAll(
+                        new ChunkSelection(FetchRequest.getDefaultInstance(), 1),
+                        MergeRequest.newBuilder().setTimeoutMillis(60_000).build(),
+                        _ -> frames::add);
+
+        assertThat(frames).endsWith(DONE).containsOnlyOnce(DONE);
+    }
+
+    @Test
+    @Timeout(60)
+    void aLateMergerAtTheOnlySiteWithTheTilesIsHedgedThere() {
+        ChunkAttempts attempts = new ChunkAttempts(new FakeNetwork(), List.of(A2), new ChunkWatch(), Duration.ZERO);
+        AtomicBoolean hasMovedOn = new AtomicBoolean();
+        List<Member> hedged = new CopyOnWriteArrayList<>();
+
+        attempts.race(
+                () -> {
+                    attempts.firstAsks(A2, MergerPlacement.Terms.WITHIN_SITE);
+                    attempts.firstAsks(B1, MergerPlacement.Terms.WITHIN_SITE);
+                    hasMovedOn.set(true);
+                    InterruptibleWaits.sleep(Duration.ofDays(1));
+                },
+                times -> times > 1 && hasMovedOn.get(),
+                (merger, _) -> hedged.add(merger));
+
+        assertThat(hedged).containsExactly(B2);
+    }
+
+    @Test
+    void onlyALargeJobWaitsWhileItsSiteIsColdAndThatIsProgress() {
+        AtomicBoolean isCold = new AtomicBoolean(true);
+        JobShare large = new JobShare("user", Long.MAX_VALUE);
+        IntSupplier window = ChunkWindow.closedWhile(isCold::get, large, () -> 5);
+
+        assertThat(ChunkWindow.closedWhile(isCold::get, new JobShare("user", 1), () -> 5)
+                        .getAsInt())
+                .isEqualTo(5);
+        assertThat(window.getAsInt()).isZero();
+        assertThat(large.steps()).isPositive();
+        isCold.set(false);
+        assertThat(window.getAsInt()).isEqualTo(5);
     }
 
     @Test
