@@ -15,12 +15,11 @@ import static org.trixel.disk.NumberedPieces.bytes;
 import static org.trixel.disk.NumberedPieces.key;
 import static org.trixel.disk.NumberedPieces.put;
 
-import org.trixel.model.tile.PieceKey;
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -37,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.file.FileStatus;
+import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.PieceBytes;
 
 /** Each test is named for an invariant of journal/decisions/several-disks.md. */
