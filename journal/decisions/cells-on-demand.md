@@ -75,3 +75,19 @@ Matchups were had by `trixel: 20`, which merges whatever shares 10 metres: every
 4. A swath is not pinned when it is taken from the store. The operands of one step are fetched at one snapshot, but a later step may see a later version. `store.at` avoids it.
 5. Narrow the excerpts of `ReadRows` to the wanted layers at their holders.
 6. `counts_once` has no test that spans two pages of a listing, which takes over 1,024 batches.
+
+## Opening and reading, against files
+
+These are seconds to open a dataset and read a selection of its float32 values, as medians of three runs in turn, from `testing/bench/python/cells.py`.
+One node of 2 processors and the client shared a busy machine of 32 cores, so the times are rough. The files were in the page cache.
+
+| selection | values | Trixel | plain NetCDF | deflated NetCDF |
+|---|---|---|---|---|
+| one value | 1 | 0.04 | 0.009 | 0.025 |
+| a small box, for 96 hours | 42,000 | 0.035 | 0.010 | 1.2 |
+| one global map | 1.0 million | 0.07 | 0.009 | 0.024 |
+| one cell's 30 years of days | 11,000 | 0.14 | 0.05 | 1.4 |
+| 96 global maps | 100 million | 1.2 | 0.09 | 1.3 |
+| 30 years of days | 105 million | 1.5 | 0.17 | 1.5 |
+
+From an open dataset, 5,000 stations for 96 hours took 0.2 s, and so did a track of 100,000 points. A job's table takes several microseconds a row, so leave rows out with `drop=True`.
