@@ -23,7 +23,7 @@ import org.trixel.model.tile.PieceKey;
  * so must one whose index is rebuilt. {@code -Dstride=1} tries every call.
  */
 class FailedDiskCallsTest {
-    private static final int STRIDE = Integer.getInteger("stride", 23);
+    private static final int STRIDE = Integer.getInteger("stride", 17);
 
     enum Failure {
         ONCE,

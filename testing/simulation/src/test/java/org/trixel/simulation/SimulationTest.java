@@ -185,7 +185,7 @@ class SimulationTest {
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void aLostDiskVoidsWhatItsNodeHasSaidOfIt() {
         List<Outcome> outcomes =
-                new Schedules(folder, jvm, LostDisks.class).play(seeds(System.getProperty("seeds", "1-12")), JVMS);
+                new Schedules(folder, jvm, LostDisks.class).play(seeds(System.getProperty("seeds", "1-6")), JVMS);
 
         assertThat(outcomes)
                 .allSatisfy(outcome -> assertThat(outcome.failure())

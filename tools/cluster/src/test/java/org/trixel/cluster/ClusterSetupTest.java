@@ -33,6 +33,23 @@ class ClusterSetupTest {
     }
 
     @Test
+    void disksAreNamedOnlyIfThereAreAnySoThatAnEarlierReleaseCanReadTheFiles() throws IOException {
+        LocalCluster cluster = LocalCluster.prepare(dir, ClusterSpec.of(1, 1));
+        Path config = cluster.configOf(cluster.nodes().getFirst());
+        for (Path file : List.of(config, dir.resolve("cluster.json"), dir.resolve("config/settings.json"))) {
+            assertThat(file).content().doesNotContain("\"disks\"", "disks:");
+        }
+
+        String plain = Files.readString(config);
+        Files.writeString(config, plain + "disks: [one, /mnt/two/]");
+        assertThat(NodeConfig.read(config).disks()).containsExactly(config.resolveSibling("one"), Path.of("/mnt/two"));
+        for (String bad : List.of("[one, ./one]", "[one, one/two]", "['']", "[null]")) {
+            Files.writeString(config, plain + "disks: " + bad);
+            assertThatThrownBy(() -> NodeConfig.read(config)).hasMessageContaining("'disks'");
+        }
+    }
+
+    @Test
     void sitesGoByNameOrNumber() {
         LocalCluster cluster = LocalCluster.prepare(dir, ClusterSpec.of(4, 1));
         assertThat(cluster.federation().sites()).containsExactly("tallgrass", "fjordvik", "oakmere", "site4");

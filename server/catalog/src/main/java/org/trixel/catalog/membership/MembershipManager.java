@@ -57,7 +57,7 @@ public final class MembershipManager implements AutoCloseable {
     private final RecoveryParticipant recovery;
     private final RollCall rollCall;
     private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
-    private final StageTimer joining = new StageTimer();
+    private StageTimer joining = new StageTimer();
     private Set<String> revoked;
     private volatile boolean ready;
     private final AtomicLong lapsesDue = new AtomicLong();
@@ -181,6 +181,8 @@ public final class MembershipManager implements AutoCloseable {
             ready = false;
             node.identity().countStart();
             lapsesCounted = due;
+            joining = new StageTimer();
+            LOG.info("{} has lost a disk, and registers again to void its receipts.", node.self());
         }
     }
 

@@ -14,7 +14,7 @@ import org.trixel.simulation.world.World;
 
 /**
  * Schedules in which nodes lose one of several disks, and run on. Most are {@link Scenario}s whose faults aim at the steps
- * that rest on receipts and proofs. In every fourth, the disks go between a write and its receipt.
+ * that rest on receipts and proofs. In some, the disks go between a write and its receipt.
  */
 public final class LostDisks {
     /** Long enough for a node to register another start, and shorter than a first round of storing waits. */
