@@ -14,7 +14,7 @@ import org.trixel.simulation.world.World;
 
 /**
  * Schedules in which nodes lose one of several disks, and run on. Most are {@link Scenario}s whose faults aim at the steps
- * that rest on receipts and proofs. In some, the disks go between a write and its receipt.
+ * that rest on receipts and proofs. In every third, the disks go between a write and its receipt.
  */
 public final class LostDisks {
     /** Long enough for a node to register another start, and shorter than a first round of storing waits. */
@@ -25,7 +25,7 @@ public final class LostDisks {
     static void main(String[] arguments) {
         Path folder = Path.of(arguments[0]);
         Player.playEach(arguments, director -> {
-            if (director.world().dice().chance(0.25)) {
+            if (director.world().seed() % 3 == 0) {
                 loseBeforeTheReceipts(director, folder);
             } else {
                 new Scenario(director, folder, Growth::drawWithChangeOfMembers, Nemesis::loseDisksAt).play();
