@@ -1,4 +1,4 @@
-# Prometheus rules for one federation, whose nodes are scraped as the job "trixel". See docs/monitoring.md.
+# Prometheus rules for one federation, whose nodes are scraped as the job "trixel". See docs/operations/monitoring.md.
 groups:
   - name: trixel
     rules:

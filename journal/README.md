@@ -1,7 +1,7 @@
 # The journal
 
 The journal is history. Its pages keep the class names and paths of their time, so read the older ones with
-[the table of old and new names](decisions/renames.md). [The documents](../docs/architecture.md) say how things are now.
+[the table of old and new names](decisions/renames.md). [The manual](../docs/README.md) says how things are now.
 
 This index is generated from the pages' titles by `python3 scripts/journal_index.py`.
 
@@ -46,6 +46,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Why the executor is ours, and why it pulls](decisions/executor.md)
 - [Exporting: nodes pass on stored blocks, and the client decodes them](decisions/export.md)
 - [Failed reads over HTTP](decisions/failed-reads-over-http.md)
+- [Every fast path of release 0.4.0, and its conditions](decisions/fast-paths.md)
 - [A corrected reading does not join the former one](decisions/former-readings.md)
 - [Empty disks that found again, and a node with nobody to ask](decisions/founding.md)
 - [Six gateways at each other site](decisions/gateways.md)
@@ -59,6 +60,8 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Hot tiles](decisions/hot-tiles.md)
 - [An hour's ingest in the mix](decisions/hourly-ingests.md)
 - [An HTTP port that costs nothing until it is used](decisions/http-port.md)
+- [The inner rules and thresholds of release 0.4.0](decisions/inner-rules.md)
+- [Words of the inner workings](decisions/inner-words.md)
 - [Accounting for a job's memory](decisions/job-memory.md)
 - [The job path track: where it stands, and what comes next](decisions/job-path-track.md)
 - [Labels of levels, and a partner's own position](decisions/labels-of-levels.md)
@@ -72,12 +75,14 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A lease on the right to restricted data](decisions/leases-on-rights.md)
 - [Who gets a full link](decisions/link-priority.md)
 - [Listing jobs without a write for each, and without asking every node](decisions/listing-jobs.md)
+- [The thresholds by which a node shares its cores, memory and links](decisions/load-thresholds.md)
 - [Loading an archive with one command](decisions/loading-archives.md)
 - [A federation on one machine](decisions/local-cluster.md)
 - [Steps with long bounds are kept once for each trixel](decisions/long-bounds.md)
 - [Long tiles: where to start from](decisions/long-tiles-track.md)
 - [Long tiles: three sizes, and joins between them](decisions/long-tiles.md)
 - [A node that has lost a route](decisions/lost-routes.md)
+- [The inner rules of moves, splits, compaction and collection](decisions/maintenance-rules.md)
 - [Taking memory back from scans](decisions/memory-preemption.md)
 - [One loop for the merger](decisions/merge-attempts.md)
 - [Opening the folders of catalog formats 2 and 5](decisions/migrations.md)

@@ -8,7 +8,7 @@ INTRODUCTION = """\
 # The journal
 
 The journal is history. Its pages keep the class names and paths of their time, so read the older ones with
-[the table of old and new names](decisions/renames.md). [The documents](../docs/architecture.md) say how things are now.
+[the table of old and new names](decisions/renames.md). [The manual](../docs/README.md) says how things are now.
 
 This index is generated from the pages' titles by `python3 scripts/journal_index.py`.
 """

@@ -1,4 +1,4 @@
-# `./trixel package`: makes the release archive, from which docs/operations.md installs.
+# `./trixel package`: makes the release archive, from which docs/operations/operations.md installs.
 
 PACKAGE_USAGE='Usage: ./trixel package [-o FOLDER]    (default: target)'
 

@@ -9,7 +9,7 @@ could ever be read. Just before, `status` had said that the data survived that l
 whatever was alive, and took a seat to belong to a node's name instead of its disk.
 
 **Fix.** `status` works out what is survived from the seats that vote and the copies that are complete (`FaultTolerance`), and gives the rule as `promised`.
-And there is [`trixel recover`](../../docs/recovery.md#recovering-the-catalog), which `RecoveryCoordinator` describes. The choices:
+And there is [`trixel recover`](../../docs/operations/recovery.md#recovering-the-catalog), which `RecoveryCoordinator` describes. The choices:
 
 - **A new bootstrap record, and so a new Raft group.** Every call between catalogs already names the bootstrap, and every Raft message a seat. So old seats are shut out by checks that existed.
 - **Fencing is drawing a new disk incarnation,** which is durable, and keeps the old log. A node says where its log ends only after that.

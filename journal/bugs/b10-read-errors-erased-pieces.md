@@ -16,7 +16,7 @@ A segment in which recovery passes over something corrupt gets a `.damaged` mark
 `ReclaimTest.aRewriteReportsACorruptPieceAsLostAndKeepsItUntilItIsPutAgain` and `aSegmentThatIsMisreadWhileTheIndexIsRebuiltIsNotTakenForDead`. None needs root.
 
 **Cost.** An index entry in doubt is one byte longer. A doubted piece with no other copy is read again every second or so. A segment with a `.damaged` mark keeps its space, up to 256 MiB,
-until an operator [removes the mark](../../docs/storage-format.md). A power loss that leaves a hole in the last write causes one.
+until an operator [removes the mark](../../docs/reference/storage-format.md). A power loss that leaves a hole in the last write causes one.
 
 **An independent attempt** found that a segment which was away or short while the index was rebuilt was deleted as dead once it was back. The index now notes the lengths that each start has found, in one more key,
 and a segment that returns is scanned (`ReclaimTest.aSegmentThatWasAwayWhileTheIndexWasRebuiltIsNotTakenForDead`). An older program needs such an index deleted.

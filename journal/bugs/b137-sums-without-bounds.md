@@ -9,6 +9,6 @@ So the values cannot tell either. To refuse both would refuse sound series of ra
 cfgrib's files are refused so, since their mark shows that the intervals were dropped. No code was tried.
 
 **What is promised.** A file with another length of accumulation than the dataset's is refused; these files state none. Each cell is stored as the file gives it.
-[The guide](../../docs/datasets.md) said without condition that running totals are refused, and now gives the condition.
+[The guide](../../docs/guide/datasets.md) said without condition that running totals are refused, and now gives the condition.
 
 A stored reading closed it later.

@@ -8,7 +8,7 @@ Bytes with the `valid_range` [0, 255] lost every value.
 **Cause.** Whatever was not in the file got the header's fill value or zero. Other packings were sought only if CF's two attributes were both absent,
 and then by a list of names. Bounds were cast to the stored type by their bits, to [0, -1].
 
-**Fix.** [The rules](../../docs/files.md#values) hold for NetCDF-3, HDF5 and Zarr alike.
+**Fix.** [The rules](../../docs/reference/files.md#values) hold for NetCDF-3, HDF5 and Zarr alike.
 
 - `Hdf5Fill` and `PaddedChunks` make missing what lies beyond a variable's extent, also within its last chunk, and chunks that were neither written nor filled.
   Integers without a mark for that are refused.

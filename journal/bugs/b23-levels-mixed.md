@@ -18,7 +18,7 @@ listed or not, unlisted scalars, and attributes. Levels that change within a fil
 file of model levels, and are stored as a variable.
 
 **A level that nothing marks** cannot be told from a tally in one file, but it can be seen to differ between two. `UnexplainedScalars` keeps the sample's bare, round numbers, and a timeless sample's possible dates,
-among the scalar coordinates, under names that begin with "unexplained". `SchemaCheck` refuses a file with another value in the same place. [The rules](../../docs/files.md#constants) serve B20 to B22 too.
+among the scalar coordinates, under names that begin with "unexplained". `SchemaCheck` refuses a file with another value in the same place. [The rules](../../docs/reference/files.md#constants) serve B20 to B22 too.
 The tests are `test_a_bare_number_that_differs_from_the_first_file_s_is_refused` and `test_tallies_and_what_only_one_file_has_are_not_compared`.
 
 A first version refused a sound series for its `sun_distance`, so a name of several words now counts as a description.

@@ -8,7 +8,7 @@ by which nodes were up. A loader that left out a halo copy made a join miss its 
 **Cause.** A loader cut its own pieces, and chose their keys. A holder compared a piece only with its own copy, and the node that verified a parcel saw no other.
 [We had left both as trust](../decisions/verifying-loaders.md).
 
-**Fix.** Clients no longer cut. Every ingest is [streamed](../../docs/streaming-ingest.md), so a node cuts each cell and its halo copies once, under an id that it draws for that attempt.
+**Fix.** Clients no longer cut. Every ingest is [streamed](../../docs/guide/streaming-ingest.md), so a node cuts each cell and its halo copies once, under an id that it draws for that attempt.
 A retry with other cells, another halo or another tile map has another id, and so other keys. A step or granule that comes twice is refused, as it is in files.
 
 | option | verdict |
@@ -20,7 +20,7 @@ A retry with other cells, another halo or another tile map has another id, and s
 `Replicate` stays in the protocol, and is always refused with the remedy for an old client. `MergeSeals`, `Renew`, `Abandon` and `Commit` are gone. `TRIXEL_LOADER_TOKEN` is ignored,
 as are `seal_key` and `loader_token_sha256` in an older `node.yaml`.
 
-The seals of a commit could add 0.2 GiB to the budgets of a node of 1 GiB, which [otherwise come to its heap](../../docs/guarantees.md). That known issue went with them.
+The seals of a commit could add 0.2 GiB to the budgets of a node of 1 GiB, which [otherwise come to its heap](../../docs/design/guarantees.md). That known issue went with them.
 
 **Tests.** `hostile/test_retired_loader.py` and `AuthInterceptorTest`. The tests that used a loader's calls to overload a node now do so with streams and job texts.
 
@@ -30,8 +30,8 @@ A whole row had to fit in a batch with its halo copies, and was measured as floa
 
 **Cost.**
 - A bulk load took [1.15 to 1.5 times as long](../decisions/streaming-ingest.md) when streamed, and two to four times the entry node's processor time. Its cutting gives way to jobs. The figures for loads and
-  ingests in [performance.md](../../docs/performance.md) are of loaders, and were not measured again.
-- [The stream's limits](../../docs/streaming-ingest.md#limits) hold for everyone. A node of 1 GiB takes one large ingest at a time, in batches of 16 MiB, and others wait or go to another node.
+  ingests in [performance.md](../../docs/design/performance.md) are of loaders, and were not measured again.
+- [The stream's limits](../../docs/guide/streaming-ingest.md#limits) hold for everyone. A node of 1 GiB takes one large ingest at a time, in batches of 16 MiB, and others wait or go to another node.
   A row that does not fit in a batch as it is sent needs nodes with a larger heap. An ingest that fails over sends all its cells again.
 - The clients' protocol lost four calls. No stored format changed.
 - Measured together with all other fixes from `f1cad19a` to `687e9a68`, by three runs each, in turn, of `./trixel bench mix --days 2 --swath-days 1 --warm-up 15s --duration 30s` on 32 quiet cores.

@@ -9,7 +9,7 @@ confirmed job for good. `member drain` and `member remove` ended a node, and `da
 
 **Fix.** A third token, built like the loader's: a header of its own, of which nodes keep only the hash. `ChangeMembers`, `DropDataset` and `SplitTiles`
 have the role `OPERATOR`, and are refused before their request is read. `Retain`, `Compaction` and `SetSplitting` both show and change, so
-`RpcRoutes.settings` asks for the role only if the request holds a change. [Each call's token, and why](../../docs/operations.md#the-operators-token).
+`RpcRoutes.settings` asks for the role only if the request holds a change. [Each call's token, and why](../../docs/operations/operations.md#the-operators-token).
 
 A node's certificate used to be admitted to every call. It no longer counts as an operator or a loader: no node makes those calls,
 and a node that has just lost its disk takes a removed one for a member until it has caught up.

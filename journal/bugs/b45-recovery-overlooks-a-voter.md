@@ -8,7 +8,7 @@
 **Cause.** The voters were taken from the most advanced log that answered. Its seats are sure to be the latest only if the nodes that answer meet every quorum, and in a recovery they do not.
 
 **Fix.** Every node that is known must answer or be named as lost, with a seat or without. That is more than the contract asks, which speaks of voters, but nobody can tell which nodes those are.
-A node of which neither the survivors nor their configurations have heard cannot be waited for. So the first step of [the procedure](../../docs/recovery.md#recovering-the-catalog) stays: start every node that you can.
+A node of which neither the survivors nor their configurations have heard cannot be waited for. So the first step of [the procedure](../../docs/operations/recovery.md#recovering-the-catalog) stays: start every node that you can.
 
 **Test.** `RecoveryTest.aSilentNodeIsWaitedForThoughNoSurvivorKnowsOfItsSeat`.
 

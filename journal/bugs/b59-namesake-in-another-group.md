@@ -13,7 +13,7 @@
 **Cost.** A dataset that was created with a path refuses files that keep the variable in another group.
 
 **An independent tester** showed that a dataset that was created with a bare name, or without `--variables`, still stored a lone `apriori/temp`. The sample's group is now kept as an
-[unexplained scalar](../../docs/files.md#constants), and the same test shows it. A product that renames its group needs `--ignore-levels`.
+[unexplained scalar](../../docs/reference/files.md#constants), and the same test shows it. A product that renames its group needs `--ignore-levels`.
 
 **The rest.** The root was not compared with a group. Nor was a group whose name had four digits or spoke of time (`band_0550` and `band_0670`, `day` and `night`), nor any if `--latitude` was given,
 though groups may share their latitudes. Now every group is compared. A file names its group even if that is the root, and names none under `--ignore-levels`. A dataset that names none

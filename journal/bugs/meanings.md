@@ -13,7 +13,7 @@ Checks with real products found files that were ingested with exit status 0 and 
 
 Looking for more found attributes that were ignored (`MissingValue`, `ScaleFactor`, `gain`), MODIS's unpacking rule, rotated axes in
 `degrees_north`, and MRMS's flags, which our own advice to repack the file would have let in as values.
-[The rules](../../docs/datasets.md) are in the reference page; this page says why they are as they are.
+[The rules](../../docs/guide/datasets.md) are in the reference page; this page says why they are as they are.
 
 ## Which scalars make a series
 

@@ -10,7 +10,7 @@
 
 | made by | what is checked |
 |---|---|
-| an ingest | `PieceVerifier` checks each batch before any of it is sent: [its form, its places and times](../../docs/storage-format.md#verifying-new-pieces), and that it has as many cells as were cut. |
+| an ingest | `PieceVerifier` checks each batch before any of it is sent: [its form, its places and times](../../docs/reference/storage-format.md#verifying-new-pieces), and that it has as many cells as were cut. |
 | a compaction, a split, a halo supplement | All are built by `DerivedPiece`. It checks every checksum, bound and frame, and compares a multiset hash of the decoded cells (`CellHashes`) with that of the cells taken from the sources. The hash covers a cell's place, time, unit, values and ownership. Joining a supplement's parts is checked likewise. |
 | a split | `PieceSplitter` also counts again, from their positions and times, the cells of each patch that the new tile owns. |
 

@@ -1,7 +1,7 @@
 # An attempt to read a stale or partial snapshot
 
 Confirmations now share entries and travel through voters, and a large ingest commits over many entries. An independent check read that code
-for a history that breaks [the promise of one snapshot](../../docs/guarantees.md#2-one-snapshot), and then tried it on real processes.
+for a history that breaks [the promise of one snapshot](../../docs/design/guarantees.md#2-one-snapshot), and then tried it on real processes.
 It found no stale or partial snapshot. It found three other faults, all in the installation of a large ingest. Each has a test that failed before its fix.
 
 ## What was found

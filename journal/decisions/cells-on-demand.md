@@ -1,6 +1,6 @@
 # Cells on demand: holders pick, and the coordinator sends a dense slab
 
-This is a part of [the xarray track](xarray-track.md). [The manual](../../docs/python-cells.md) says what it does, and has figures.
+This is a part of [the xarray track](xarray-track.md). [The manual](../../docs/guide/python-cells.md) says what it does, and has figures.
 Those are of the first form of the slab (commit 63e4c9cc), and should be taken again on a quiet machine.
 
 ## The problem

@@ -1,7 +1,7 @@
 # The tests by which the readers find a doubt in a file
 
 A file that could mean two things is refused with its remedy ([why](stored-readings.md)). The manual used to give every test that raises such a doubt, in over 10,000 words.
-A user needs none of them, since the refusal says what it found, and they hid the few rules that a user does need. So [the manual](../../docs/files.md) now has the rules and the remedies,
+A user needs none of them, since the refusal says what it found, and they hid the few rules that a user does need. So [the manual](../../docs/reference/files.md) now has the rules and the remedies,
 and this page has the tests and the corner cases, as of release 0.4.0. It is for whoever changes the readers in `clients/formats`, or their independent twin in `testing/reference`.
 
 ## The reading
@@ -139,11 +139,11 @@ A cylindrical map may run on past 180°, as long as it does not come round to pl
 | `transverse_mercator`, as in UTM | WGS 84 or GRS 80 only, since other datums lie far from those | metres or kilometres |
 | `rotated_latitude_longitude` | | degrees |
 
-[PROJ](../../docs/formats.md#pythons-libraries) places any other projection, as it does a GeoTIFF's. It takes the mapping's `crs_wkt` or `spatial_ref`, with axes in metres, kilometres or that system's own feet. Without WKT, it takes the attributes
+[PROJ](../../docs/reference/formats.md#pythons-libraries) places any other projection, as it does a GeoTIFF's. It takes the mapping's `crs_wkt` or `spatial_ref`, with axes in metres, kilometres or that system's own feet. Without WKT, it takes the attributes
 of `lambert_azimuthal_equal_area`, `lambert_cylindrical_equal_area`, `mercator`, `stereographic`, `sinusoidal`, `azimuthal_equidistant` and `orthographic` on any Earth, and of `transverse_mercator` on a sphere or a named datum.
 
 - The Earth is `semi_major_axis` or `earth_radius`, with `semi_minor_axis` or else `inverse_flattening`.
-- A datum is named by `crs_wkt`, `spatial_ref`, `horizontal_datum_name`, `geographic_crs_name` or `towgs84`. If it moves the grid's middle by over 5 m, [pyproj](../../docs/formats.md#pythons-libraries) moves every cell to WGS 84.
+- A datum is named by `crs_wkt`, `spatial_ref`, `horizontal_datum_name`, `geographic_crs_name` or `towgs84`. If it moves the grid's middle by over 5 m, [pyproj](../../docs/reference/formats.md#pythons-libraries) moves every cell to WGS 84.
   The axes of a `latitude_longitude` mapping then make a curvilinear grid, and other positions under it are refused. Positions that options name, or that a projected grid brings along, are taken as WGS 84.
 - Without `grid_mapping_name`, geographic WKT stands for `latitude_longitude`. WKT with another meridian or a rotated pole is refused.
 - Without WKT, any other mapping is refused, as is one that gives no Earth, a scale factor that its projection does not take, or a false origin with axes not in metres. Add arrays of latitude
@@ -181,7 +181,7 @@ latitude or longitude. A mere name, like `long`, does not make a coordinate.
 Any **further dimension**, such as pressure level or band, is stored whole, even if its length is 1, and a job picks from
 it with `select`. Its values are those of its coordinate variable, or 0, 1, 2... if there is no numeric one. Every file must
 have the same values, as float32 or float64, and the same text labels in the same order or the same units. Units other than those of time
-may be left out. The dataset [keeps the labels](../../docs/analyses.md#labels-of-levels), unless they pass 256 kB over all its variables. A variable's only further dimension may change its order and its name, if it is of pressures. Millibars are `hPa`, and metres are `m` however spelt.
+may be left out. The dataset [keeps the labels](../../docs/guide/analyses.md#labels-of-levels), unless they pass 256 kB over all its variables. A variable's only further dimension may change its order and its name, if it is of pressures. Millibars are `hPa`, and metres are `m` however spelt.
 
 ### One series
 
@@ -195,7 +195,7 @@ Scalar coordinates are single numbers or strings that run along neither time nor
 |---|---|
 | an ensemble member (`realization`, `member`, `number`, `ens`...) | always; also as `GRIB_perturbationNumber`, or a global `variant_label`, `driving_variant_label`, `driving_model_ensemble_member`, `realization`, `ensemble_member`, `ensemble_member_id` or `member_id`; failing those, as CMIP6's `realization_index`, `initialization_index`, `physics_index` and `forcing_index` |
 | the globals `initialization_method`, `physics_version` and `frequency` | beside such a global |
-| a model: the globals `source_id`, `model_id`, `driving_source_id`, `driving_model_id` and `cmip6_source_id` | beside such a global, or an [experiment](../../docs/files.md#experiments) |
+| a model: the globals `source_id`, `model_id`, `driving_source_id`, `driving_model_id` and `cmip6_source_id` | beside such a global, or an [experiment](../../docs/reference/files.md#experiments) |
 | a statistic over time | if the last `cell_methods` entry for time is `maximum`, `minimum`, `median`, `mode`, `range`, `variance` or `standard_deviation`; or `GRIB_stepType` is `avg...`, `max`, `min` or `sd` |
 | a coordinate of a band that GDAL cut out, `NETCDF_DIM_...` | unless it is a time |
 | a level or band (`axis = "Z"`, `positive`, or a name such as `height`, `level`, `depth` or `band`) | on a grid; on a swath, if the variable lists it in `coordinates` |
@@ -223,7 +223,7 @@ cfgrib's `number = 0` of a run that is no ensemble is no scalar coordinate, and 
 ### Running totals
 
 A running total includes the steps before it: 0-6 h, 0-12 h and so on. `--totals V=running` declares one. It is stored as it is, with steps of any length,
-and [a job that would sum several of its steps](../../docs/jobs.md#running-totals) is refused. `--totals V=per-step` says that each step has only its own amount. A grid's variable needs one of the two if it has no
+and [a job that would sum several of its steps](../../docs/reference/jobs.md#running-totals) is refused. `--totals V=per-step` says that each step has only its own amount. A grid's variable needs one of the two if it has no
 bounds, on its time or its lead time, and either of these holds:
 
 - It is an accumulation, or its names or `description` say "accumulated" or "cumulative" and its units are no rate, or it is ECMWF's precipitation or radiation, or a shipped reading says that it is one.
@@ -246,7 +246,7 @@ WRF's totals get `falls`. If one of them may be negative, as `ACHFX` may, they g
 `PREC_ACC_NC` and its like are per-step if the steps are `PREC_ACC_DT` apart, and are otherwise asked about. So is a total that `BUCKET_MM` or `BUCKET_J` empties.
 
 Sums whose bounds have unlike lengths are refused unless they are declared as running totals. But a step whose bounds are empty, as a run's first often is, holds no sum, and is left out.
-If that would lose another variable's instant, the file is refused. Sums whose bounds overlap are stored, and [a job may not add them up](../../docs/jobs.md#running-totals).
+If that would lose another variable's instant, the file is refused. Sums whose bounds overlap are stored, and [a job may not add them up](../../docs/reference/jobs.md#running-totals).
 
 ### Other levels
 
@@ -284,7 +284,7 @@ files if the sample does not say: keep those apart yourself.
 
 ### Means without bounds
 
-[A job](../../docs/jobs.md) counts a mean or a sum that is stamped with the end of its bounds in the time before its stamp. Saving one variable of a file often loses those bounds.
+[A job](../../docs/reference/jobs.md) counts a mean or a sum that is stamped with the end of its bounds in the time before its stamp. Saving one variable of a file often loses those bounds.
 So `--stamps` must decide about a statistic without bounds whose stamps all begin months, days or multiples of its step, if any of these holds:
 
 - its time names bounds that the file lacks, or calls itself an end;
@@ -320,7 +320,7 @@ These may differ:
 A forecast's has its run's start or, with several runs, its lead times. The start may be an array, follow from the lead times, or be an attribute of the time, such as `base_time` or wgrib2's `reference_time`. GRIB's has its centre, generating process and production status, and ECMWF's `class`, `stream` and `expver`, so ERA5 needs `--replace` over ERA5T.
 A mosaic's is all that any of its files says. A dataset's own export replaces any of its units, and in another dataset its earlier exports.
 The export of a dropped namesake does not. Nor does another federation's, which its `snapshot_id` describes.
-A unit has no description if it was stored by a client of release 0.2 or earlier, or before [the upgrade](../../docs/upgrades.md) to format 8 was finalized. Only its experiment then guards it.
+A unit has no description if it was stored by a client of release 0.2 or earlier, or before [the upgrade](../../docs/operations/upgrades.md) to format 8 was finalized. Only its experiment then guards it.
 
 ## Values
 
@@ -408,9 +408,9 @@ These names are compared by their letters alone, in any case. For units and rang
 Where products use the same attributes in different ways, the variable is refused:
 
 - An `add_offset` of any other product, or a `scale_factor` of 100 or more, that came from HDF4 or HDF-EOS (`calibrated_nt`, `scale_factor_err`,
-  `HDFEOSVersion`): MODIS's land products alone use three rules. Write the unpacked values, or give `--packing scale_factor,add_offset` for CF's rule. [In HDF4 itself](../../docs/formats.md#hdf4-and-hdf-eos), more products are known. Files with `orig_scale_factor`, whose
+  `HDFEOSVersion`): MODIS's land products alone use three rules. Write the unpacked values, or give `--packing scale_factor,add_offset` for CF's rule. [In HDF4 itself](../../docs/reference/formats.md#hdf4-and-hdf-eos), more products are known. Files with `orig_scale_factor`, whose
   converter has restated the packing, are read as CF.
-- ODIM's products other than [volumes, scans and maps](../../docs/formats.md#radar).
+- ODIM's products other than [volumes, scans and maps](../../docs/reference/formats.md#radar).
 
 ### Other packings
 
@@ -442,7 +442,7 @@ and so on, with an offset such as `-6:00` or `+0530`; zones by name, other than 
 |---|---|
 | `standard`, `gregorian`, or none | the same instant. An epoch before 15 October 1582 is a Julian date. Trixel itself writes and reads all dates as ISO 8601 does, proleptic Gregorian. |
 | `proleptic_gregorian` | the same instant |
-| `noleap`, `365_day` | the same date and time of day in the standard calendar, so 29 February stays empty. The dataset [remembers the calendar](../../docs/jobs.md), and takes no file of another. |
+| `noleap`, `365_day` | the same date and time of day in the standard calendar, so 29 February stays empty. The dataset [remembers the calendar](../../docs/reference/jobs.md), and takes no file of another. |
 | `julian` | likewise, with any epoch, but only for dates from March 1900 to 2099; others are refused |
 | `360_day`, `all_leap`, `366_day` | kept, in jobs and results too. Such a dataset joins only with its like, or with timeless ones. |
 
@@ -451,7 +451,7 @@ time or bound refuses the file. CDO's absolute time, `day as %Y%m%d.%f`, is read
 
 Two habits of producers need care, because times are taken as they are given:
 
-- **A step keeps its stamp, even at the end of its bounds.** CESM and E3SM stamp January's mean on 1 February. [Jobs](../../docs/jobs.md) count such a mean or sum in January.
+- **A step keeps its stamp, even at the end of its bounds.** CESM and E3SM stamp January's mean on 1 February. [Jobs](../../docs/reference/jobs.md) count such a mean or sum in January.
 - **A climatology's steps are ordinary instants**; `climatology` bounds are not kept. NOAA's long-term means are in the Julian year 1,
   whose 1 January is 0000-12-30 here. Give them times in a year after 1582 before grouping by month.
 
@@ -560,7 +560,7 @@ file's making, holds an ISO date a day or more outside the period.
 - **Plain HDF5** may not name its dimensions. Trixel uses dimension scales, then a `DimensionNames` attribute, then
   equal lengths, and leaves out a variable whose lengths are ambiguous. Soft and external links are not followed.
 - **GDAL's Zarr**, with the axes `Y` and `X`, is read if it is in WGS 84, NAD83, ETRS89 or a UTM zone of WGS 84. Its bands are time steps if it kept the times of a NetCDF source. It lists those in the source's order even if `-b` reordered the bands, and nothing shows that, so reorder only into GeoTIFF.
-  The source's packing and range count [as in a TIFF](../../docs/formats.md#geotiff). Newer GDAL leaves the mark for no data and the packing out of an array of several bands, and GDAL before 3.7 writes NetCDF's signed bytes as unsigned.
+  The source's packing and range count [as in a TIFF](../../docs/reference/formats.md#geotiff). Newer GDAL leaves the mark for no data and the packing out of an array of several bands, and GDAL before 3.7 writes NetCDF's signed bytes as unsigned.
   A store that may have lost either is refused. Ingest its source; or if that had none, give `--ignore gdal-losses`.
 - **Zarr** has [rules for its fill value](#zarrs-fill-value). Blosc needs a native library, which on Linux is built for x86-64 only.
 - **NetCDF-3** names have their spaces turned into underscores.
@@ -577,7 +577,7 @@ and a negatively perturbed one has a negative number. Up to 64 KiB of text may c
 
 | | understood; any other is refused |
 |---|---|
-| product templates | 4.0, 4.1, 4.8 and 4.11: an instant or an interval, alone or as a member of an ensemble; and [those that ecCodes reads](../../docs/formats.md#grib) |
+| product templates | 4.0, 4.1, 4.8 and 4.11: an instant or an interval, alone or as a member of an ensemble; and [those that ecCodes reads](../../docs/reference/formats.md#grib) |
 | generating processes (code table 4.3) | 0 to 4, 8, 10 to 17, 19, 22 and 255 give the parameter itself. 6, 7, 9, 18, 20, 21 and 23 give a variable of another name. |
 | types of processed data (code table 1.4) | all but 8, an event's probability, unless the parameter is a probability itself |
 
@@ -593,7 +593,7 @@ the same rain many times, so a variable with several lengths can be read only on
 
 ### GRIB
 
-Names, times and values follow [the rules for GRIB2](../../docs/files.md#grib2), for every packing that ecCodes decodes. A field is decoded whole, so one of over 50 million points needs a `TRIXEL_HEAP` above 1g.
+Names, times and values follow [the rules for GRIB2](../../docs/reference/files.md#grib2), for every packing that ecCodes decodes. A field is decoded whole, so one of over 50 million points needs a `TRIXEL_HEAP` above 1g.
 
 | grid | becomes |
 |---|---|
@@ -628,8 +628,8 @@ The variables are `band_1`, `band_2` and so on, each with GDAL's scale, offset, 
 A `scale_factor` or `add_offset` that is only a tag, as after `gdal_translate -unscale`, is passed over on floats that GDAL made of NetCDF, and otherwise asked about. A range among the tags counts, unless GDAL has applied it to a packed NetCDF source.
 If it may bound either the packed numbers or the values, the file is refused. So is one whose steps differ in their packing or units, and one with an `.aux.xml` or `.msk` beside it, if either is compressed or damaged. A link without those is read with its target's.
 A later file must have the same units and descriptions of its bands, apart from dates. A bare number after a date, as in `soil_2020-01-01_10`, may differ only if it is the step's hour or day of the year, or plainly a time, such as `1047`. Two round numbers or usual wavelengths, such as `1640` and `2130`, are no times.
-If it is something else that changes within the series, create the dataset with `--ignore-levels`. A member or experiment in `NC_GLOBAL#` tags [counts](../../docs/files.md#one-series) as in NetCDF.
-A TIFF has no date of observation, so give `--timeless` or [`--time-in-name`](../../docs/files.md#dates-in-names).
+If it is something else that changes within the series, create the dataset with `--ignore-levels`. A member or experiment in `NC_GLOBAL#` tags [counts](../../docs/reference/files.md#one-series) as in NetCDF.
+A TIFF has no date of observation, so give `--timeless` or [`--time-in-name`](../../docs/reference/files.md#dates-in-names).
 
 A map in latitude and longitude is a rectilinear grid, and any other is curvilinear. Positions are the pixels' centres, from pyproj. They are moved to WGS 84 only if the map's datum lies over 5 m from it.
 A TIFF with only control points is refused.

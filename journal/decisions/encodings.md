@@ -10,7 +10,7 @@ But those bitmaps were 1.6 times the size of zstd's output, and did nothing for 
 ## The choice
 
 Every frame is a bitmap of missing cells, a bitmap of non-zero cells, and the non-zero values as offsets from the frame's
-least, in just enough bits ([the format](../../docs/storage-format.md)). One layout serves rain, masks and temperature, so
+least, in just enough bits ([the format](../../docs/reference/storage-format.md)). One layout serves rain, masks and temperature, so
 kernels have one view. zstd runs over a whole block only if it saves a fifth.
 
 Byte shuffling with zstd was the plan for dense fields, and we did not build it. Offsets come within 1.27 times

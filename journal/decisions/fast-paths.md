@@ -1,6 +1,6 @@
 # Every fast path of release 0.4.0, and its conditions
 
-[The manual](../../docs/compute.md) names the scanners. This page keeps the details, which change with each piece of speed work. No choice of path changes an answer.
+[The manual](../../docs/design/compute.md) names the scanners. This page keeps the details, which change with each piece of speed work. No choice of path changes an answer.
 
 | word | meaning |
 |---|---|

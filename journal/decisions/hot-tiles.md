@@ -1,7 +1,7 @@
 # Hot tiles
 
 **Decision: a holder weighs every way to divide a hot tile, on a sample of its cells, and the cheapest wins. Children go
-where nodes are emptiest and idlest.** [growth.md](../../docs/growth.md#hot-tiles) gives the rules.
+where nodes are emptiest and idlest.** [growth.md](../../docs/operations/growth.md#hot-tiles) gives the rules.
 
 ## The problem
 

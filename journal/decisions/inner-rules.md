@@ -1,6 +1,6 @@
 # The inner rules and thresholds of release 0.4.0
 
-[The manual's architecture](../../docs/architecture.md) keeps only the rules that a new reader needs. This page has each mechanism's thresholds and classes as they stood then, and leads to the decision behind it.
+[The manual's architecture](../../docs/design/architecture.md) keeps only the rules that a new reader needs. This page has each mechanism's thresholds and classes as they stood then, and leads to the decision behind it.
 
 ## The catalog
 
@@ -24,17 +24,17 @@ A learner writes through the voter that it follows (`WriteRoute`), so only voter
 a tenth and 10 ms (`LeaderPlacement`).
 
 The catalog also holds the *tile map*. It assigns each tile to a *slot*, and each slot to six *holders*: two at each of
-three sites, or one or two at each of [more](../../docs/growth.md) (`TileMap`).
+three sites, or one or two at each of [more](../../docs/operations/growth.md) (`TileMap`).
 
 ## An ingest
 
 An ingest writes its pieces to a quorum of disks first, where they are invisible, and then commits them with one log entry.
 
-The client reads its files and [streams plain cells](../../docs/streaming-ingest.md) to any node, which becomes the ingest's
+The client reads its files and [streams plain cells](../../docs/guide/streaming-ingest.md) to any node, which becomes the ingest's
 *coordinator* (`StreamingIngestService`). That node runs the steps below (`IngestPipeline`).
 
 1. **Cut.** `PieceCutter` partitions the cells by tile, a *batch* at a time, and encodes one piece for each tile, halo
-   included. It [transposes them through a scratch file](../../docs/streaming-ingest.md), so a batch has whole time buckets on any heap. To save a round trip, it starts from the coordinator's own view of the dataset. If that proves out of date, the commit
+   included. It [transposes them through a scratch file](../../docs/guide/streaming-ingest.md), so a batch has whole time buckets on any heap. To save a round trip, it starts from the coordinator's own view of the dataset. If that proves out of date, the commit
    is refused and the ingest starts again.
 2. **Replicate.** Pieces travel in *parcels* of a few megabytes, while the next batch is being cut. `ParcelReplicator`
    cuts the pieces of split tiles down to their leaves, and sends each parcel once to every site. There a `SiteRelay` gives
@@ -58,11 +58,11 @@ Two checks guard the commit against the passage of time:
 
 Pieces that no commit names stay invisible, and are [swept](#removing-pieces).
 
-No client cuts its own pieces ([why](../bugs/b26-loader-answers-by-node.md)). The coordinator [verifies each piece](../../docs/storage-format.md) before it sends it.
+No client cuts its own pieces ([why](../bugs/b26-loader-answers-by-node.md)). The coordinator [verifies each piece](../../docs/reference/storage-format.md) before it sends it.
 
 ## A bulk ingest
 
-A large ingest is [streamed in parts](../../docs/streaming-ingest.md) to many nodes, and no log entry grows with it ([why](lanes.md)).
+A large ingest is [streamed in parts](../../docs/guide/streaming-ingest.md) to many nodes, and no log entry grows with it ([why](lanes.md)).
 
 1. **Stage.** Each lane cuts and replicates its part as above, and puts its manifest into the catalog in *pages* of up to 64 batches (`PageCommands`). A page has an ingest id of its own.
    To holders, repair, splits, moves and widenings it is a committed ingest, but its batches have no version yet, so no snapshot sees them.
@@ -92,8 +92,8 @@ gathers *partials* from the holders of the chunk's tiles.
 4. **Scatter.** A merger (`ChunkTask`) lists the chunk's tiles, and asks each holder for all its tiles in one call. It
    asks for at most 16,384 tiles at a time, so no job needs memory in proportion to its size.
 5. **Scan.** A holder (`ScanService`) loads each tile's pieces at the snapshot (`TileInputLoader`), and joins, filters and
-   aggregates their cells in several parallel lanes (`ChunkScan`, and [compute.md](../../docs/compute.md)). It answers with partials, each of which names the tiles that it covers.
-   Where an earlier job has left [summaries](../../docs/reuse.md) of the same cells, it merges those instead.
+   aggregates their cells in several parallel lanes (`ChunkScan`, and [compute.md](../../docs/design/compute.md)). It answers with partials, each of which names the tiles that it covers.
+   Where an earlier job has left [summaries](../../docs/guide/reuse.md) of the same cells, it merges those instead.
 6. **Gather.** The merger accepts a partial only if none of its tiles has been counted yet (`ScatterGather`), and merges it (`ChunkMerge`).
    When every tile is covered, it finishes the groups and sends them. A map of few chunks is released sooner, one band of latitudes at a time (`OpenBands`).
 
@@ -151,12 +151,12 @@ Repair is anti-entropy against the catalog. Each node repairs its own disk, and 
 Its bytes stay until a good copy is stored, and each round of repair first tries them again, since the fault may pass.
 
 Rebalancing and splitting move data by this same mechanism: the catalog marks a change of the map as pending, so the new holders come to expect the pieces, and fetch them
-([growth.md](../../docs/growth.md)).
+([growth.md](../../docs/operations/growth.md)).
 
 ## Halos
 
 A piece holds the cells within the dataset's halo of its tile. The halo is part of the piece, so it can never be older than
-the cells. Nodes refuse a halo that would store each cell too often ([limits](../../docs/halos.md), [why](halo-limits.md)).
+the cells. Nodes refuse a halo that would store each cell too often ([limits](../../docs/guide/halos.md), [why](halo-limits.md)).
 
 **Halo exchange.** A job that reaches further than the stored halo is refused, unless it says `halo: exchange`. The scanning node then fetches a *halo supplement*
 from the holders of the neighbouring tiles, at its own site if it can (`HaloExchange`). Another site sends exactly the halo, in parts if it is large (`ExactHalos`), and a large one goes to a scratch file (`HaloScratch`). The small supplements of a lane's next tiles share those calls (`HaloPrefetch`).
@@ -199,7 +199,7 @@ On Linux, `trixel node` also gives these threads a low priority, so that sockets
 
 **Heap** (`JobMemory`, `MemoryBudget`). Scans, merges and parsing each wait for a budget of their own, and the user who holds least goes first. Small jobs have a reserve and
 their own queue. A task charges what it allocates to a `MemoryAccount`. If the account cannot grow, the task starts again with a larger reservation. If it could not fit even alone,
-the job fails ([why](job-memory.md)). A scan or a merge that keeps others waiting is [preempted](memory-preemption.md). All pools draw on [a parent budget](../../docs/overload.md).
+the job fails ([why](job-memory.md)). A scan or a merge that keeps others waiting is [preempted](memory-preemption.md). All pools draw on [a parent budget](../../docs/operations/overload.md).
 
 **New jobs** (`JobGate`). A coordinator lets only so many begin at once, and fewer while they are slow. One that would wait there for over 3 s is refused before its text is read
 ([why](overload.md)).
@@ -240,7 +240,7 @@ A job's state is in the memory of its coordinator (`JobStates`). The catalog kno
 
 ## Admission control
 
-Backpressure reaches the socket, through HTTP/2 flow control (`AdmissionControl`; [limits](../../docs/overload.md), [why](admission-control.md)).
+Backpressure reaches the socket, through HTTP/2 flow control (`AdmissionControl`; [limits](../../docs/operations/overload.md), [why](admission-control.md)).
 A call starts with a window of 64 KiB. The node reads a message's size from its prefix, waits for that much room in the
 method's memory pool, and only then opens the window. Before parsing a client's message it estimates the heap that this would take.
 Each method's `Route` validates the fields before a handler sees them.
@@ -318,7 +318,7 @@ Ratis needs help with that (`VotesAcrossChanges`, `JointElections`, [why](../bug
 everywhere (`CrashGuard`, [why](poison-jobs.md)). If it never ran alone, a user who asks again gets [a trial](../bugs/s10-innocent-job-refused.md).
 
 **A full disk.** Pieces leave a reserve free: 1 GiB, or a quarter of a smaller disk. A node that is down to it refuses pieces, so that handoff nodes take them, and caches no chunks.
-It goes on voting and scanning. A voter reports its full disk through the log, and once too many have, [quotas](../../docs/overload.md) keep clients from
+It goes on voting and scanning. A voter reports its full disk through the log, and once too many have, [quotas](../../docs/operations/overload.md) keep clients from
 growing the catalog (`ReserveQuotas`). If another program takes the reserve too, the node deletes a ballast file of 4 MiB so that the catalog can still write, and keeps a second for its next start.
 If that room goes as well, the node stops voting and falls behind the log. It still scans at snapshots that it knows, and catches up when there is room.
 
@@ -336,10 +336,10 @@ Pieces that only a backup needs stay, and are passed on to their slots' holders 
 | A page of a bulk ingest that was aborted, or that its commit did not name | The entry that **discards** it. |
 | A hinted copy | Its **handoff**, which needs a receipt from the current disk of every holder, each having read its copy. |
 | A copy on a node that is neither a holder nor a listed handoff node | The commit, which met the copy rule without it. |
-| A former holder's copy | The [switch](../../docs/growth.md) of the split or move. |
-| The sources of a compaction | The entry that [replaces them](../../docs/growth.md). |
+| A former holder's copy | The [switch](../../docs/operations/growth.md) of the split or move. |
+| The sources of a compaction | The entry that [replaces them](../../docs/operations/growth.md). |
 | A halo supplement | The one that makes a wider halo usable, or that cancels its widening. |
-| A batch that no kept version or job can read | The [garbage collection](../../docs/growth.md) that removes its record. |
+| A batch that no kept version or job can read | The [garbage collection](../../docs/operations/growth.md) that removes its record. |
 
 **Leases.** An ingest that fails aborts itself. One that runs for long renews a lease in the log, five times in each `sweep_after` (10 minutes). A node with pieces of an
 uncommitted ingest polls its lease every `sweep_after` / 4 (`LeaseMonitor`). After four polls with no renewal, it proposes to abort the ingest. The catalog ignores

@@ -1,6 +1,6 @@
 # Words of the inner workings
 
-[The glossary](../../docs/glossary.md) has the words that a user or an operator meets. These further ones have a fixed meaning in the code and its comments. [Another page](renames.md) has the older names.
+[The glossary](../../docs/reference/glossary.md) has the words that a user or an operator meets. These further ones have a fixed meaning in the code and its comments. [Another page](renames.md) has the older names.
 
 ## Data
 
@@ -60,7 +60,7 @@
 | poison job | A job that makes nodes run out of memory. |
 | trial | A new try of a job that ran beside others as two nodes ran out of memory, and so may be innocent. |
 | group index, local group | In a scan: a group's number in the arrays of state, and its number among the groups of one patch. |
-| fast path, general path | Code for some jobs or data only, and the code that supports all of them. See [compute.md](../../docs/compute.md). |
+| fast path, general path | Code for some jobs or data only, and the code that supports all of them. See [compute.md](../../docs/design/compute.md). |
 | scalar fallback | The version of a loop that does without the Vector API. It gives the same bits. |
 
 ## Maintenance

@@ -1,18 +1,18 @@
 # The thresholds by which a node shares its cores, memory and links
 
-[The manual](../../docs/overload.md) says what users see at each limit. Nobody can set the thresholds behind that, so they are here instead, as of release 0.4.0.
+[The manual](../../docs/operations/overload.md) says what users see at each limit. Nobody can set the thresholds behind that, so they are here instead, as of release 0.4.0.
 The reasons are in the pages on [overload](overload.md), [admission control](admission-control.md), [the parent budget](parent-budget.md) and [links](link-priority.md).
 
 ## Jobs
 
-Each node shares its cores and memory equally among users ([how](../../docs/architecture.md#scheduling)). The token says who [the user](../../docs/users.md) is. Those who use the federation's own token are
+Each node shares its cores and memory equally among users ([how](../../docs/design/architecture.md#scheduling)). The token says who [the user](../../docs/operations/users.md) is. Those who use the federation's own token are
 one user, whose share is divided equally by `TRIXEL_USER`, or else by the login name.
 
 **Which node.** A client calls the first node in `TRIXEL_URL` that answers. If four other clients are using that node, it takes a less crowded one of the same site,
 so all users of a site can share one list. List the nodes site by site, and your own site first, as `SITE.env` does.
 
 **New jobs.** The node that a client calls coordinates its job. It lets 4 to 64 jobs a core begin at once: more while they answer within a second, and fewer while they do not.
-The others wait their user's turn. A `run`, `submit` or `explain` that would wait for over 3 s is [refused at once](../../docs/overload.md#too-many-jobs), unless it is behind fewer than 8 jobs of other users
+The others wait their user's turn. A `run`, `submit` or `explain` that would wait for over 3 s is [refused at once](../../docs/operations/overload.md#too-many-jobs), unless it is behind fewer than 8 jobs of other users
 and 32 of its own. One whose client has been trying for 10 s or more, at any node, may wait behind up to 64 jobs of other users, so that newer jobs do not starve it.
 A large job leaves this line as soon as it is confirmed.
 
@@ -36,7 +36,7 @@ unless the same node or site has wasted it before.
 
 A full queue refuses a `run`, usually before the catalog has recorded it. It never refuses a `submit`, whose job is then computed when it is fetched.
 
-**Cancelling.** Ctrl-C, or the end of the client, cancels a `run` on every node. [`trixel cancel`](../../docs/users.md#jobs) stops any job. A chunk of a submitted one
+**Cancelling.** Ctrl-C, or the end of the client, cancels a `run` on every node. [`trixel cancel`](../../docs/operations/users.md#jobs) stops any job. A chunk of a submitted one
 that makes no progress for 10 minutes is left to be computed when it is fetched.
 
 **Idle sites.** A job that would keep its site busy for half a second or more, and whose result has several chunks, has up to an equal share of them computed at each other site that is idle.
@@ -57,7 +57,7 @@ A long job with a small result, such as a mean map of ten years, is shared among
 
 ## The heap
 
-[Jobs](../../docs/jobs.md#memory), [requests](#requests-and-connections), [streamed ingests](../../docs/streaming-ingest.md) and
+[Jobs](../../docs/reference/jobs.md#memory), [requests](#requests-and-connections), [streamed ingests](../../docs/guide/streaming-ingest.md) and
 [cutting](../decisions/maintenance-rules.md#memory-for-cutting-compacting-and-copying) have pools of their own. A parent budget (`ParentBudget`) bounds
 their sum, like Elasticsearch's parent circuit breaker. Each pool has a small guaranteed minimum, and borrows the rest from the parent ([why](../decisions/parent-budget.md)).
 
@@ -72,7 +72,7 @@ In 1 GiB that is 187 MiB of minimums and 512 borrowed, which leaves 325 for cach
 the piece's size, and as much again or up to 64 MiB: 6 (18 for points) and 128 times the piece's header.
 
 Up to 1/16 of the heap caches the matches of recent `nearest` joins between swaths, and is freed if memory runs short.
-A federation whose datasets and splits are near [their limits](../../docs/growth.md#limits) needs more than 1 GiB to run the largest jobs.
+A federation whose datasets and splits are near [their limits](../../docs/operations/growth.md#limits) needs more than 1 GiB to run the largest jobs.
 
 ## Requests and connections
 
@@ -112,17 +112,17 @@ in how many seconds to try again. A refused job was not started, and costs the c
 - The user with the most jobs waiting is refused first, so one user's script does not take the others' shares.
 - A client retries by itself, after the time that it was told, until its timeout. It first tries another node of its site.
 - Retries have a budget. One client may make 256 in a burst, and after that two a second and one for every two successes. Further refusals reach the program at once.
-- A new job is let in if its wait is expected to be a few seconds, so the queues are empty soon after the load ends. It then waits [as long as its queue moves](../../docs/overload.md).
+- A new job is let in if its wait is expected to be a few seconds, so the queues are empty soon after the load ends. It then waits [as long as its queue moves](../../docs/operations/overload.md).
 - A job whose client has been trying for 10 s or more, at any node, may join a longer queue, so that newer jobs do not starve it.
 
 ## Too many requests
 
-A caller that sends more calls, bytes or connections than [a node allows](../../docs/overload.md#requests-and-connections) waits, or
+A caller that sends more calls, bytes or connections than [a node allows](../../docs/operations/overload.md#requests-and-connections) waits, or
 is refused with `OVERLOADED`.
 
 - Whoever has a token can keep a node so busy that other clients wait or are refused. Pings and the catalog's calls always
   get through.
-- Each kind of work has a budget of memory, and all of them draw on [a parent budget](../../docs/overload.md#the-heap) of half the
+- Each kind of work has a budget of memory, and all of them draw on [a parent budget](../../docs/operations/overload.md#the-heap) of half the
   heap. When that is full, large work of every kind waits or is refused, and small jobs go on within a guaranteed minimum.
 - Calls from other nodes have minimums too. A full node of 1 GiB still takes 8 MiB of relayed pieces at a time, 4 MiB of
   requests for jobs, 4 MiB of requests for repair, and any request under 32 KiB.
@@ -135,7 +135,7 @@ is refused with `OVERLOADED`.
 
 ## Expensive writes
 
-Every node applies every entry of the catalog's log, so an entry may take only [bounded work and heap](../../docs/growth.md#limits).
+Every node applies every entry of the catalog's log, so an entry may take only [bounded work and heap](../../docs/operations/growth.md#limits).
 One that would take more, or is malformed, is refused by every node alike.
 
 - The largest entry holds up the log for up to about 8 s of a core. The leader admits entries
@@ -149,7 +149,7 @@ One that would take more, or is malformed, is refused by every node alike.
 
 ## Jobs that need too much memory
 
-A job charges what it allocates to a budget first. A job that [cannot fit](../../docs/jobs.md#memory) fails with `LIMIT_EXCEEDED`, and is
+A job charges what it allocates to a budget first. A job that [cannot fit](../../docs/reference/jobs.md#memory) fails with `LIMIT_EXCEEDED`, and is
 not retried. Long jobs give their memory up for short ones.
 
 The charges are estimates. One that lets a job stop a node is a bug, against which there is a second defence. A node that runs out of memory tells its peers which jobs it was
@@ -180,7 +180,7 @@ Users take turns at a node's memory for exports. A slow client gets small portio
 
 ## Full disks
 
-Pieces and cached results leave [a reserve](../../docs/architecture.md#failures) on each disk for the catalog. Once the voters that have
+Pieces and cached results leave [a reserve](../../docs/design/architecture.md#failures) on each disk for the catalog. Once the voters that have
 more room than that are no majority, the catalog limits what clients may add, until there is room again.
 
 | request | while the disks are full |
@@ -204,7 +204,7 @@ the log.
 A link between sites goes to the catalog, jobs, ingests and repair, in that order. This decides only how long things take.
 
 - A lower class is slowed, and never stopped. Each node may always send 4 Mbit/s for jobs, 2 for ingests and 0.5 for repair, or less at a site of over 60 nodes.
-- The order rests on seeing the link's queue. Where a router [shows none](../../docs/overload.md#links), only `repair_mbit` holds
+- The order rests on seeing the link's queue. Where a router [shows none](../../docs/operations/overload.md#links), only `repair_mbit` holds
   repair back.
 - A round trip does not tell which direction is full, so traffic also gives way to a higher class that flows the other way.
 - Nodes that all start to send at once can overfill a slow link for a few seconds, and overloaded nodes give way later.

@@ -1,6 +1,6 @@
 # The inner rules of moves, splits, compaction and collection
 
-An operator steers this work with a few commands, which [the manual](../../docs/growth.md) gives. Its protocols and thresholds buried those, so they are here instead, as of release 0.4.0.
+An operator steers this work with a few commands, which [the manual](../../docs/operations/growth.md) gives. Its protocols and thresholds buried those, so they are here instead, as of release 0.4.0.
 Each section names the page that has its reasons.
 
 ## How the tile map changes
@@ -184,7 +184,7 @@ Space is freed when both times have passed: a job that read a version just befor
 ones, for another day. Disks must therefore have room for 8 days of replaced and deleted data. A batch that still has a live unit
 is rewritten by [compaction](#compaction) once a quarter of its units have expired, and not before.
 
-A [tagged](../../docs/users.md#versions-and-tags) version is kept until its tag is removed. It holds no other version back.
+A [tagged](../../docs/operations/users.md#versions-and-tags) version is kept until its tag is removed. It holds no other version back.
 
 **How it works.** Ages are measured by the log's clock, which is the sum of the intervals between one leader's timestamps. While
 anything is waiting to expire, the maintenance controller proposes an empty `collect` entry once a minute, or more often if the
@@ -211,7 +211,7 @@ options.
 ## The size of the catalog
 
 Every node has a full replica of the catalog on disk, in RocksDB. Only the datasets, the tile map and two caches are in memory.
-The state carries a format number, and a node refuses to start on [one that it cannot run](../../docs/upgrades.md).
+The state carries a format number, and a node refuses to start on [one that it cannot run](../../docs/operations/upgrades.md).
 
 | what | grows with | bounded by |
 |---|---|---|
@@ -242,7 +242,7 @@ before the entry enters the log. [The journal](../decisions/entry-limits.md) has
 | what | limit | remedy |
 |---|---|---|
 | Any entry | 32 MiB, and 8 MiB compressed; 320 MiB of heap, less whatever datasets and splits take beyond 88 MiB; 100 million steps of work, each about one look-up of a tile | |
-| An ingest at one node, or a page of [a bulk ingest](../../docs/architecture.md#a-bulk-ingest) | About a million steps or granules, or 650,000 steps with bounds; 131,072 batches; 33 million pieces and copies | Fewer files at a time |
+| An ingest at one node, or a page of [a bulk ingest](../../docs/design/architecture.md#a-bulk-ingest) | About a million steps or granules, or 650,000 steps with bounds; 131,072 batches; 33 million pieces and copies | Fewer files at a time |
 | A delete | About two million steps, or 250,000 that each have a batch of their own | A shorter range |
 | A granule's name | 255 bytes | |
 | A dataset | 2,097,152 rows and columns together; 1 MiB of variables, dimensions and options; 1,024 characters for a name or units | Several datasets |
@@ -263,7 +263,7 @@ caller has left.
 
 | class | steps of work | proposals that start there | how many may be in the log and not yet applied by the leader |
 |---|---|---|---|
-| Small | 262,144 | Jobs, leases, most ingests | 256, and one that up to 128 proposals of jobs [share](../../docs/architecture.md#the-catalog) |
+| Small | 262,144 | Jobs, leases, most ingests | 256, and one that up to 128 proposals of jobs [share](../../docs/design/architecture.md#the-catalog) |
 | Medium | 4 million | Manifests over 64 KiB, other commands over 512 KiB, collection, the installation of bulk ingests | One, followed by a rest as long as it took |
 | Administrative | 4 million | Creating, altering and dropping datasets; deleting a range | Likewise |
 | Large | 100 million | Manifests over 1 MiB, other commands over 8 MiB | Likewise |
@@ -293,7 +293,7 @@ A site's name stands for all its nodes. `status` shows each node's weight, slots
 
 - **Members are in the catalog.** A configuration file lists the initial members, and some later nodes to contact. A new node
   adds itself to the registry when it starts; its certificate authorises it. Names are never used twice.
-- **Weights** divide a site's slots among its nodes. With [more than three sites](../../docs/growth.md#more-than-three-sites) they also divide the slots among the sites; with
+- **Weights** divide a site's slots among its nodes. With [more than three sites](../../docs/operations/growth.md#more-than-three-sites) they also divide the slots among the sites; with
   exactly three, each site holds everything, whatever its weight. However heavy it is, no node or site holds more than one copy of
   everything: its share is at most all of the slots.
 - **A drain** returns when the node has no slot, no hinted copy and no seat as a voter. If it cannot be reached, its hinted copies count until their living holders have them.
@@ -304,7 +304,7 @@ A site's name stands for all its nodes. `status` shows each node's weight, slots
   on the node until it is removed.
 - **A removal** is one log entry, with completeness proofs that every slot meets the copy rule without the node. That also ends
   a dead node's hinted copies. From then on the node's receipts count for nothing, other nodes refuse its calls, and it stops.
-  It is complete once [every member has revoked its key](../../docs/operations.md#adding-and-removing-nodes).
+  It is complete once [every member has revoked its key](../../docs/operations/operations.md#adding-and-removing-nodes).
 - **A small federation tolerates more failures as it grows**, and never fewer. Seats change only when that gives a stronger
   copy rule (`catalog/placement/SeatPlan`), and some nodes go without one if that helps.
 - **The stronger rule applies from the join that allows it**, and `status` gives it as `promised`. Until a tile's slot has moved, an ingest sends up to three copies to every site, where they stay as
@@ -329,10 +329,10 @@ Limitations:
 - Add a new site's nodes together. The first node at a second or third site starts to take a copy of everything.
 - Slots are balanced by number, not by bytes; splitting evens out the bytes. At 1,000 nodes each has about 25 slots, so loads
   differ by up to 6%, and weights below about 0.1 mean little.
-- A node that is down keeps its slots until it is drained or [made up for](../../docs/recovery.md#healing). If it then returns, it sweeps its old pieces and is filled anew.
+- A node that is down keeps its slots until it is drained or [made up for](../../docs/operations/recovery.md#healing). If it then returns, it sweeps its old pieces and is filled anew.
 - `member drain` counts arriving pieces as progress against its timeout, but its percentage counts only whole slots.
-- Changing members takes [the operator's token](../../docs/operations.md#the-operators-token).
+- Changing members takes [the operator's token](../../docs/operations/operations.md#the-operators-token).
 - If all the initial voters lose their disks, and have a `node.yaml` from before any node joined, they find the federation only when a later node calls them.
-  The bootstrap node waits for that, or stops after 10 s if it has lost the folder of its configuration too. It [does not bootstrap a second federation](../../docs/operations.md#bootstrap). So copy the
+  The bootstrap node waits for that, or stops after 10 s if it has lost the folder of its configuration too. It [does not bootstrap a second federation](../../docs/operations/operations.md#bootstrap). So copy the
   rewritten configuration files out to the nodes after a join.
 

@@ -8,7 +8,7 @@ A scan also faulted its pages in while it held a core, so on a node with one cor
 
 ## The choice
 
-[Format 4](../../docs/storage-format.md), and a scan that says what it will read. The parts serve different jobs, so each row of the results shows mainly one of them.
+[Format 4](../../docs/reference/storage-format.md), and a scan that says what it will read. The parts serve different jobs, so each row of the results shows mainly one of them.
 
 - **Blocks lie by layer**, each layer behind its own index, so opening a piece costs the same for 1 layer or 370.
 - **The index has bounds.** `BoundsFilter` evaluates `where` on them by interval arithmetic, so `x * 24 > 500` is settled as `x > 20` is. The cells are still counted.

@@ -31,4 +31,4 @@ reports came 3.6 s apart, and the third refused the job within 0.4 s of the seco
 
 The first death took 37 s on a crowded machine. We had expected a quick one, but a JVM collects garbage for a long time before it gives
 up, and may look frozen meanwhile. Callers then move on before there is anything to report, so more than two nodes can be on their way to
-dying. [The guarantees](../../docs/overload.md#jobs-that-need-too-much-memory) list this and the other limits.
+dying. [The guarantees](../../docs/operations/overload.md#jobs-that-need-too-much-memory) list this and the other limits.

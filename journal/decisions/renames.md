@@ -12,7 +12,7 @@ Javadoc. Tests now hold the result: no package cycles, no name twice, no product
 
 | choice | instead of | why |
 |---|---|---|
-| We kept *parcel*, *seal*, *seat*, *slot*, *merger* and *sweep*, and defined them in [the glossary](../../docs/glossary.md). | Renaming them | The field's words for the first two, *batch* and *receipt*, mean other things here. The rest are plain, or are in commands and settings. |
+| We kept *parcel*, *seal*, *seat*, *slot*, *merger* and *sweep*, and defined them in [the glossary](../../docs/reference/glossary.md). | Renaming them | The field's words for the first two, *batch* and *receipt*, mean other things here. The rest are plain, or are in commands and settings. |
 | We kept `--json` keys, settings, file names and the clients' calls. | Renaming everything alike | Scripts and stored data depend on them. So `node.may-found` is still the bootstrap permit. |
 | `tools/synthetic` is part of the product. | Leaving it with the benchmarks | The launcher's training run needs sample data, and a node's start depends on what that run exercises. |
 | A node still has `formats` on its class path. | A class path of its own | Its AOT cache is recorded in a JVM that also runs the client's commands. |

@@ -1,7 +1,7 @@
 # Changing the tile map under running jobs and ingests
 
 **Decision: one protocol for splits and moves (begin, prove, switch), in which no answer and no commit depends on anyone's
-map being current.** [docs/growth.md](../../docs/growth.md) describes it. The options below were argued, not built; the
+map being current.** [docs/growth.md](../../docs/operations/growth.md) describes it. The options below were argued, not built; the
 policies on top of it were measured ([hot tiles](hot-tiles.md), [rebalancing](rebalancing.md)).
 
 ## The problem

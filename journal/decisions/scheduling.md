@@ -1,6 +1,6 @@
 # Scheduling
 
-[The rules](../../docs/architecture.md#scheduling) and [their limits](../../docs/overload.md) are in the documents.
+[The rules](../../docs/design/architecture.md#scheduling) and [their limits](../../docs/operations/overload.md) are in the documents.
 
 ## The problem
 

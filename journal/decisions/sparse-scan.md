@@ -31,7 +31,7 @@ java @scripts/jvm.options -XX:+UseParallelGC -Xms5g -Xmx5g -Xmn300m -Dseed=51 -D
     -cp "$(ls -t .build/*/trixel.jar | head -1)" org.trixel.bench.scan.ScanBenchmark main
 ```
 
-- **Bitmaps by rows** ([the format](../../docs/storage-format.md#frame)). Most patches lie on a trixel's edge, and their bitmaps had to be
+- **Bitmaps by rows** ([the format](../../docs/reference/storage-format.md#frame)). Most patches lie on a trixel's edge, and their bitmaps had to be
   spread to rows at every step. They are now stored so, and the part of a frame that describes its values is read only if wanted.
 - **A block statistic.** One more byte in each frame bounds its largest value to an eighth of a binade, where the width alone could be
   16 binades off. So `rain < 30` is settled for most frames without decoding any, and sums can prove that they do not round.

@@ -129,6 +129,6 @@ reserve, above. It did find that 7 of 15 very large ingests at once ended with `
 
 ## What is left
 
-- The quotas on the catalog have [limits](../../docs/overload.md#full-disks). Only floods of jobs were tried on real nodes, at one site, and none with a reserve of 1 GiB.
+- The quotas on the catalog have [limits](../../docs/operations/overload.md#full-disks). Only floods of jobs were tried on real nodes, at one site, and none with a reserve of 1 GiB.
 - Time is bounded less well than memory. Finding a rim's sources takes time in proportion to its batch's periods, so a survey of the batches above takes minutes. Compaction
   reads 4 MiB of records a second, and took between four and seven minutes to reach the two cells. Every request that names a large job reads its whole record, and others wait behind it.

@@ -13,7 +13,7 @@ also have needed a second cutter.
 2. **Only clients cut**, and nodes verify. Python needs a cutter, and a node cannot cheaply check that a halo copy equals its cell.
 3. **Both**, with a second credential for cutting in the client.
 
-We built the [streaming call](../../docs/streaming-ingest.md), and timed it against cutting in the client at 8ce84bd. One client with
+We built the [streaming call](../../docs/guide/streaming-ingest.md), and timed it against cutting in the client at 8ce84bd. One client with
 8 cores loaded 311 million cells into 3 x 3 one-core nodes of 1 GiB, 40 to 120 ms apart on links of 1 Gbit/s. The machine was a quiet
 32-core AMD EPYC; three runs, with warm nodes.
 

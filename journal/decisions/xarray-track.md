@@ -111,7 +111,7 @@ The track's folders are `clients/python/src/trixel` (but for `ingest/`), `testin
 1. **Make the slowest expressions quick.** [The table](lazy-array.md#speed) lists them, with their causes. Nearly all are now in the nodes.
 2. **Give jobs three things,** each of which removes a detour of the client's: a `lookup` in a table, for local arrays of any size; an `offset` join in steps of time, either way;
    and running values that go backward, for `bfill` and `interpolate_na`. None is begun. As mere spellings of nested `if` and of running values they would gain nothing, so each needs the scanners.
-   [The detours](../../docs/analyses.md#other-steps-and-tables) are open to any job.
+   [The detours](../../docs/guide/analyses.md#other-steps-and-tables) are open to any job.
 3. **Give swaths a shape.** `xr.where`, `xr.corr` and `xr.concat` of a swath raise a `TypeError`, and a model along a track fetches the track. Their number of rows is not known without listing granules.
 4. **Keep more of `xr.where(...)` on the nodes.** It gives xarray's own class. numbagg's sums, means and fills are caught by name. bottleneck's are not ufuncs, so they fetch cells.
 5. **Let a formula of coordinates stay one.** `(lat > 40) & (lon < 9)` on a curvilinear grid becomes a local array as soon as one step has no job's spelling, and then fetches cells.

@@ -1,6 +1,6 @@
 # The gallery, and the tutorial as a new user
 
-An independent check wrote [eleven analyses](../../docs/gallery.md) in Python, and compared each with xarray, xclim or scipy to ten digits. Ten agreed at once.
+An independent check wrote [eleven analyses](../../docs/guide/gallery.md) in Python, and compared each with xarray, xclim or scipy to ten digits. Ten agreed at once.
 
 The share of rain on very wet days did not. With 513 wet days, for example, the 95th percentile is exactly one day's own value. numpy's formula gave 15.146281242370604 and ours 15.146281242370605, so that day
 was above one threshold and not above the other. Five of 384 cells differed so. We first gave only xclim a margin, and the results still differed. With the same margin on both sides they agree, and the page says why it is there.

@@ -7,7 +7,7 @@ Dask at 129 million cells/s a core. We tried to beat that before comparing anyth
 
 The trials below are in millions of cells for each second of processor time, on one day of the data, the best of two to
 five runs. The machine was shared and overloaded (load 60 to 160 on 32 cores): the same case moved by up to 40%.
-[docs/performance.md](../../docs/performance.md) has the figures from a quiet one.
+[docs/performance.md](../../docs/design/performance.md) has the figures from a quiet one.
 
 ## Dask and numba
 

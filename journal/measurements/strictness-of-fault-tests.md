@@ -21,7 +21,7 @@ The narrowest margin is the live heap of `test_mixed_overload.py`: about 290 MiB
 ## Rightly changed
 
 - **Ingests that ask again after `OVERLOADED`** (`Stream.in_turn`), as the three at once in `test_cutting_down.py` do. A node of 1 GiB takes one large ingest at a time, and
-  [tells the others so after 4 s](../../docs/streaming-ingest.md#the-exchange). The old form demanded that two ingests end within those 4 s, which nothing promises. Only that refusal, before any cell is sent, is excused.
+  [tells the others so after 4 s](../../docs/guide/streaming-ingest.md#the-exchange). The old form demanded that two ingests end within those 4 s, which nothing promises. Only that refusal, before any cell is sent, is excused.
 - **A drain within chaos's limit** (`11b1aa8f`, `b92c274c`). The old form killed a drain 120 s after its timeout, however well it was going. But a timeout bounds only the time without progress
   ([P38](promises.md)), so it failed a system that kept its promise. The first replacement was too lax. The second excuses a drain only while it shows a further percent within each timeout and 10 s, so every stall that the old form caught still fails.
 - **`test_space.py`.** The wait that kept the second filling away from a restart of Ratis is gone again, and a new test aims at those restarts. It awaits the end of two votes by the log, and no longer by free bytes, which were only a sign of it.

@@ -1,4 +1,4 @@
-"""The jobs, and their right answers by docs/jobs.md and docs/analyses.md, in numpy.
+"""The jobs, and their right answers by docs/reference/jobs.md and docs/guide/analyses.md, in numpy.
 
 A job is named by a dict: `kind` (a key of KINDS), `days` (start and end), and perhaps `exchange`.
 A state is {dataset: {unit: tag}}.

@@ -1,4 +1,4 @@
-"""Every filter, codec and chunk layout that docs/files.md lists gives back the numbers that were written.
+"""Every filter, codec and chunk layout that docs/reference/files.md lists gives back the numbers that were written.
 
 A file holds many variables, each with a random type and shape of chunk. A job gives each cell its own group.
 """

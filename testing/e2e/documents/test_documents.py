@@ -7,7 +7,7 @@ from harness.cluster import REPOSITORY
 
 FOLDERS = ["core", "server", "clients", "tools", "testing"]
 JOURNAL = sorted(REPOSITORY.glob("journal/**/*.md"))
-GUIDES = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md"), *REPOSITORY.glob("testing/**/README.md")])
+GUIDES = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md"), *REPOSITORY.glob("testing/**/README.md")])
 
 
 @cache

@@ -73,7 +73,7 @@ def assert_rules_and_guide_fit(metrics):
     # A dead federation has no series, and only `absent` is true of none.
     assert any(rule["expr"].startswith("absent(") and rule["labels"]["severity"] == "critical" for rule in rules)
     ours = {re.sub("_(bucket|count|sum)$", "", name) for name in served if name.startswith("trixel_")}
-    assert set(re.findall(r"`(trixel_\w+)`", (REPOSITORY / "docs/monitoring.md").read_text())) == ours
+    assert set(re.findall(r"`(trixel_\w+)`", (REPOSITORY / "docs/operations/monitoring.md").read_text())) == ours
 
 
 def test_a_chunk_without_a_replica_is_an_error_and_not_missing_values(tmp_path):

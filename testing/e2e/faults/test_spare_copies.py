@@ -26,7 +26,7 @@ def total(cluster, folder):
 
 
 def stored_pieces(cluster, name):
-    """The key and the bytes of every record in a node's segments, as docs/storage-format.md lays them out."""
+    """The key and the bytes of every record in a node's segments, as docs/reference/storage-format.md lays them out."""
     found = set()
     for segment in Path(cluster.node(name)["dir"], "pieces", "segments").glob("*.segment"):
         with contextlib.suppress(FileNotFoundError):

@@ -21,7 +21,9 @@ class BrokenPromise(Exception):
 
 def known_bug(number, *, strict=True):
     """Marks a test whose `promise` is broken today. Once that is kept, the test fails until this mark is removed."""
-    return pytest.mark.xfail(reason=f"{number}, a known issue in README.md", raises=BrokenPromise, strict=strict)
+    return pytest.mark.xfail(
+        reason=f"{number}, a known issue in docs/reference/limits.md", raises=BrokenPromise, strict=strict
+    )
 
 
 def promise(is_kept, seen):

@@ -8,7 +8,7 @@ import pytest
 PARTS = ("main", "timed", "faults")
 E2E = "testing/e2e/"
 
-# The fault tests of `main`, under the promises of docs/guarantees.md. An entry is a file or a test.
+# The fault tests of `main`, under the promises of docs/design/guarantees.md. An entry is a file or a test.
 DIRECTED = (
     # Saved.
     "faults/test_lost_site.py",

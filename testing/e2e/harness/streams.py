@@ -1,4 +1,4 @@
-"""`Clients.Ingest` from Python, a step at a time, as docs/streaming-ingest.md describes it."""
+"""`Clients.Ingest` from Python, a step at a time, as docs/guide/streaming-ingest.md describes it."""
 
 import contextlib
 import queue

@@ -1,4 +1,4 @@
-"""Runs the code of docs/gallery.md, and compares each result with that of xarray, xclim or scipy.
+"""Runs the code of docs/guide/gallery.md, and compares each result with that of xarray, xclim or scipy.
 
 With TRIXEL_DRAW_GALLERY=1, the page's plots are drawn anew.
 """
@@ -17,7 +17,7 @@ from PIL import Image
 from harness.cluster import REPOSITORY, Cluster
 
 DOCS = REPOSITORY / "docs"
-START, *SECTIONS = (DOCS / "gallery.md").read_text().split("\n## ")
+START, *SECTIONS = (DOCS / "guide/gallery.md").read_text().split("\n## ")
 ANALYSES = {re.search(r"gallery/(.*)\.png", section)[1]: section for section in SECTIONS}
 pytestmark = pytest.mark.filterwarnings(
     "ignore::RuntimeWarning", "ignore:.*version of xclim", "error::trixel.CoverageWarning"

@@ -1,4 +1,4 @@
-"""Follows docs/operations.md from the release archive alone, with a JDK and a shell's tools, and runs the main job."""
+"""Follows docs/operations/operations.md from the release archive alone, with a JDK and a shell, and runs a job."""
 
 import configparser
 import json

@@ -1,4 +1,4 @@
-"""Restarts each node as docs/operations.md says, while jobs and ingests go on."""
+"""Restarts each node as docs/operations/operations.md says, while jobs and ingests go on."""
 
 from harness.cluster import Cluster, eventually
 from harness.load import under_load

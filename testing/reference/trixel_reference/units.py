@@ -1,4 +1,4 @@
-"""The units of a further dimension that docs/analyses.md converts."""
+"""The units of a further dimension that docs/guide/analyses.md converts."""
 
 import re
 from decimal import Decimal

@@ -1,4 +1,4 @@
-"""Every group's exact answer, as docs/jobs.md defines it."""
+"""Every group's exact answer, as docs/reference/jobs.md defines it."""
 
 import math
 from fractions import Fraction

@@ -1,4 +1,4 @@
-"""What attributes other than CF's say of a variable's values, by the section "Values" of docs/files.md."""
+"""What attributes other than CF's say of a variable's values, by the section "Values" of docs/reference/files.md."""
 
 import re
 from dataclasses import replace

@@ -1,4 +1,4 @@
-"""The signs and valid ranges of stored numbers, by "Values" in docs/files.md."""
+"""The signs and valid ranges of stored numbers, by "Values" in docs/reference/files.md."""
 
 import numpy as np
 

@@ -1,4 +1,4 @@
-"""Whether a grid's steps are instants or statistics, and over which period, by "One series" in docs/files.md."""
+"""Whether a grid's steps are instants or statistics, and of which period: "One series" in docs/reference/files.md."""
 
 import re
 

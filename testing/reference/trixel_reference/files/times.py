@@ -1,4 +1,4 @@
-"""Finds when a file's cells were observed, by the section "Time" of docs/files.md."""
+"""Finds when a file's cells were observed, by the section "Time" of docs/reference/files.md."""
 
 from dataclasses import dataclass
 

@@ -1,4 +1,4 @@
-"""The client's end of a bulk ingest, whose parts go to many nodes at once. See docs/streaming-ingest.md."""
+"""The client's end of a bulk ingest, whose parts go to many nodes at once. See docs/guide/streaming-ingest.md."""
 
 import os
 import queue

@@ -1,4 +1,4 @@
-"""The client's end of an ingest, as docs/streaming-ingest.md describes it."""
+"""The client's end of an ingest, as docs/guide/streaming-ingest.md describes it."""
 
 import queue
 from collections.abc import Callable, Iterator

@@ -18,7 +18,7 @@ import org.trixel.protocol.v1.UserChange;
 import org.trixel.protocol.v1.UserReply;
 import org.trixel.protocol.v1.UserRequest;
 
-/** The requests about users, their rights to datasets, and the audit. docs/users.md says who may make each. */
+/** The requests about users, their rights to datasets, and the audit. docs/operations/users.md says who may make each. */
 public final class AccessClient {
     private final FailoverNodes nodes;
     private final Duration timeout;

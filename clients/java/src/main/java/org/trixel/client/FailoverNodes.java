@@ -246,7 +246,7 @@ final class FailoverNodes implements AutoCloseable {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Node %s runs a release before 0.3.0, with which this client cannot work. Use the client of that"
-                            + " release, or upgrade the federation: see docs/earlier-releases.md.",
+                            + " release, or upgrade the federation: see docs/operations/earlier-releases.md.",
                     pool.addressOf(node.node()));
         }
         deadline.endWait();

@@ -30,7 +30,7 @@ import org.trixel.model.work.MemoryUse;
  * {@link Partial} for the {@link ChunkMerge}. A node's {@code ScanService} makes one for each lane of a scan request.
  *
  * <p>It picks the fastest scanner that supports the job: {@link SeriesScanner}, {@link GridScanner}, {@link PointScanner},
- * and then the general path. All give the same answer (see docs/compute.md). Its memory grows with the groups that it
+ * and then the general path. All give the same answer (see docs/design/compute.md). Its memory grows with the groups that it
  * has met, not with the chunk's size. Used by one thread at a time.
  */
 public final class ChunkScan {

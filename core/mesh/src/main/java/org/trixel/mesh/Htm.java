@@ -3,7 +3,7 @@ package org.trixel.mesh;
 /**
  * Point location in the Hierarchical Triangular Mesh (HTM), which divides the sphere into eight triangles, and each
  * triangle into four at every further level. Every position, given in microdegrees, has exactly one {@link Trixel} at
- * each level, and the same on every machine. See docs/mesh.md.
+ * each level, and the same on every machine. See docs/design/mesh.md.
  */
 public final class Htm {
     private Htm() {}

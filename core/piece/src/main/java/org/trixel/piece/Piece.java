@@ -28,7 +28,7 @@ import org.trixel.piece.codec.value.FrameReader;
  * their halo. Pieces are the unit of replication, repair and storage.
  *
  * <p>Opening a piece reads only its header. A scan then asks for its {@link #patches}, which read their blocks on
- * demand. {@code docs/storage-format.md} describes the bytes. Thread-safe. Any corruption is reported as
+ * demand. {@code docs/reference/storage-format.md} describes the bytes. Thread-safe. Any corruption is reported as
  * {@link ErrorCode#CORRUPT_DATA}.
  */
 public final class Piece {

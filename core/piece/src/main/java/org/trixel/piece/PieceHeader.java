@@ -8,7 +8,7 @@ import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.PieceFormat;
 
 /**
- * The parsed header of a piece, with the directory of its patches. {@code docs/storage-format.md} describes it field by
+ * The parsed header of a piece, with the directory of its patches. {@code docs/reference/storage-format.md} describes it field by
  * field.
  *
  * @param isWhole false if patches that its reader did not need may have been left out

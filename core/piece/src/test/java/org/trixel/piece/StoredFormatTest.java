@@ -20,7 +20,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.piece.cut.Cell;
 import org.trixel.piece.cut.Scenario;
 
-/** Pieces outlive releases. These must stay readable; {@code docs/storage-format.md} works through the first. */
+/** Pieces outlive releases. These must stay readable; {@code docs/reference/storage-format.md} works through the first. */
 class StoredFormatTest {
     private static final byte[] EXAMPLE = HexFormat.ofDelimiter(" ").parseHex("""
             54 58 50 43 04 00 00 00 1e 00 00 00 8f bb 49 72 01 01 00 d0 0f 00 00 64 00 \

@@ -28,7 +28,7 @@ import org.trixel.piece.PieceBytes;
 /**
  * A node's log-structured store of pieces, in the manner of Bitcask. Pieces are appended to segment files, and a
  * RocksDB index maps each key to its place. The segments are the only source of truth, and the index can be rebuilt
- * from them. {@code docs/storage-format.md} describes the files.
+ * from them. {@code docs/reference/storage-format.md} describes the files.
  *
  * <p>A put goes through the {@link GroupCommitQueue} to the {@link PieceAppender}. A read finds its record in the
  * {@link SegmentInventory}, and gets {@link SegmentPieceBytes}. The {@link SegmentRewriter} reclaims the space of

@@ -21,7 +21,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.JobRecord;
 
-/** The table of a node's HTTP addresses, which {@code docs/http.md} describes, and of who may ask for each. Thread-safe. */
+/** The table of a node's HTTP addresses, which {@code docs/reference/http.md} describes, and of who may ask for each. Thread-safe. */
 final class HttpRoutes implements Consumer<HttpCall> {
     private static final String CHUNK_TYPE = "application/octet-stream";
     private static final Pattern TIFF_KEY = Pattern.compile("([^/]+)/(\\d{1,18})\\.tif");

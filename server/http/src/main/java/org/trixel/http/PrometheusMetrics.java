@@ -23,7 +23,7 @@ import org.trixel.node.metrics.MetricSink;
 
 /**
  * One node's metrics, in Prometheus's text format. Calls are counted as they end. All else is read at each scrape, from
- * this node alone. {@code docs/monitoring.md} lists them. Thread-safe.
+ * this node alone. {@code docs/operations/monitoring.md} lists them. Thread-safe.
  */
 final class PrometheusMetrics {
     static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;

@@ -32,7 +32,7 @@ import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
- * One node's configuration, as read from its YAML file. {@code docs/operations.md} describes the file.
+ * One node's configuration, as read from its YAML file. {@code docs/operations/operations.md} describes the file.
  *
  * @param dir where the node keeps its data, and nothing else
  * @param listen the address that the node binds

@@ -29,7 +29,7 @@ import org.trixel.model.tile.StepSample;
  * which an ingest reads cells. Every failure is a {@link TrixelException} that names the file and the remedy.
  *
  * <p>Each format's package presents a file as {@link ArrayFile arrays with attributes}, and only the package {@code cf}
- * interprets them. {@code docs/files.md} gives the rules.
+ * interprets them. {@code docs/reference/files.md} gives the rules.
  */
 public final class FileReaders {
     private FileReaders() {}

@@ -25,7 +25,7 @@ public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered
         return ofSnapshot < 8;
     }
 
-    /** Whether the snapshot keeps the rules of release 0.3.0 or earlier, which docs/upgrades.md lists. */
+    /** Whether the snapshot keeps the rules of release 0.3.0 or earlier, which docs/operations/upgrades.md lists. */
     public boolean isBeforeFormat9() {
         return ofSnapshot < 9;
     }

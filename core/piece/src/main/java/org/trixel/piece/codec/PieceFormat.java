@@ -1,6 +1,6 @@
 package org.trixel.piece.codec;
 
-/** The formats of a piece that this release reads. It writes only the last. {@code docs/storage-format.md} describes both. */
+/** The formats of a piece that this release reads. It writes only the last. {@code docs/reference/storage-format.md} describes both. */
 public enum PieceFormat {
     /** Blocks lie patch by patch. */
     V3(3),

@@ -90,7 +90,7 @@ public final class RpcFailures {
         if (status.getCode() == Status.Code.UNIMPLEMENTED) {
             return new TrixelException(
                     ErrorCode.NODE_UNREACHABLE,
-                    "Node %s runs an earlier release, which cannot serve this request. Upgrade it: see docs/upgrades.md.",
+                    "Node %s runs an earlier release, which cannot serve this request. Upgrade it: see docs/operations/upgrades.md.",
                     node);
         }
         String reason =

@@ -33,7 +33,7 @@ record ReleaseFloor(CatalogNodeContext node, CatalogPeerClient peers) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Node %s has stopped, since these nodes run a release before 0.3.0: %s. Stop every node first, and then"
-                            + " start them all with the new release: see docs/earlier-releases.md. No data was harmed.",
+                            + " start them all with the new release: see docs/operations/earlier-releases.md. No data was harmed.",
                     node.self().name(),
                     String.join(", ", outdated));
         }

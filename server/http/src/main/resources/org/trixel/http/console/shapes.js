@@ -45,7 +45,7 @@ export const eastOf = (lon, west) => near(lon, west + 180);
 
 export const holds = (ring, [lon, lat]) => d3.polygonContains(ring, [eastOf(lon, d3.min(ring, ([each]) => each)), lat]);
 
-/** docs/mesh.md describes the ids. */
+/** docs/design/mesh.md describes the ids. */
 export function trixel(id) {
   const digits = Number(id).toString(4);
   let [a, b, c] = ROOTS[parseInt(digits.slice(0, 2), 4) - 8];

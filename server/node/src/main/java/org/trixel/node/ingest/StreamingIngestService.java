@@ -43,7 +43,7 @@ import org.trixel.protocol.v1.SaveProto;
  * The coordinator of an ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
  * plain cells from the client in slabs, and runs an {@link IngestPipeline} on this node to cut and replicate them. It
  * commits only after asking the client once more, so that an ingest whose client has given up cannot overwrite a newer
- * one. {@code docs/streaming-ingest.md} describes the exchange. If the cells are a part of a bulk ingest, it
+ * one. {@code docs/guide/streaming-ingest.md} describes the exchange. If the cells are a part of a bulk ingest, it
  * stages their manifest instead, and leaves the commit to a {@link BulkIngestService}.
  *
  * <p>The client sees no piece, receipt or manifest, so it can falsify none. Each call is one attempt, under an ingest

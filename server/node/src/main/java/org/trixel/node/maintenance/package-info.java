@@ -5,6 +5,6 @@
  * <p>Every node restores its own missing copies ({@code repair}), and removes the pieces that the catalog has released
  * ({@code gc}). Decisions for the whole federation ({@code split}, {@code rebalance}, {@code compaction}, and when to
  * collect garbage) are taken on the node that leads the catalog, most of them by the {@code controller}.
- * {@code docs/growth.md} describes them.
+ * {@code docs/operations/growth.md} describes them.
  */
 package org.trixel.node.maintenance;

@@ -8,7 +8,11 @@ import picocli.CommandLine.Option;
 /** {@code trixel node}: runs a {@link NodeProcess} in the foreground until it is stopped, as on a real machine. */
 @Command(name = "node", description = "Runs one node in the foreground.")
 public final class NodeCommand implements Runnable {
-    @Option(names = "--config", paramLabel = "FILE", required = true, description = "See docs/operations.md.")
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            required = true,
+            description = "See docs/operations/operations.md.")
     Path config;
 
     @Override

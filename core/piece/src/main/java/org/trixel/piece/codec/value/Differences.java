@@ -11,7 +11,7 @@ import org.trixel.piece.codec.bitmap.CellMask;
  * Predictive coding of a frame's offsets, for smooth fields. Each is predicted from its neighbours as left + above -
  * diagonal (the Lorenzo predictor), or from the left alone, and only the errors are stored, with a width for each
  * {@link #GROUP} of them. This is the parsed header of such a frame, which is used again for the next; the bytes are in
- * {@code docs/storage-format.md}.
+ * {@code docs/reference/storage-format.md}.
  *
  * <p>A cell's <i>rise</i> is its number less the one above it. Its error is its rise less that of the cell before it, or
  * for a row's first cell, less that of the first in the row above. A column without a cell rises as the nearest cell to

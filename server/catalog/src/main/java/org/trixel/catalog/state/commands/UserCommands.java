@@ -94,7 +94,7 @@ record UserCommands(StateTransition transition, UserTable users, Author author) 
         if (name.equals(UserNames.SHARED)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "The token of 'shared' never expires. docs/operations.md says how to change it.");
+                    "The token of 'shared' never expires. docs/operations/operations.md says how to change it.");
         }
         // If the reply were lost, the repeat would be refused, and nobody would have the new token.
         if (renewal.hasTokenSha256() && name.equals(author.getUser())) {

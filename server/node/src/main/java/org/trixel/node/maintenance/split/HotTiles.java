@@ -28,7 +28,7 @@ import org.trixel.protocol.v1.NodeLoadReport;
  * Hot-spot detection for the {@link AutomaticSplitter}: finds in a {@link LoadSurvey} the tiles that are too large or
  * too busy, compared with a node's fair share and the median tile, and says how small their children should be. A node
  * that is overloaded by several lesser tiles sheds the busiest of them. A pure function;
- * {@code docs/growth.md} gives the thresholds.
+ * {@code docs/operations/growth.md} gives the thresholds.
  */
 final class HotTiles {
     /** A tile of more than this part of a node's fair share of bytes is too large, within the next two bounds. */
