@@ -1,7 +1,7 @@
 # Several disks a node
 
 **Problem.** A node of the real federation holds 80 TB on a dozen disks, and had one volume. Without RAID a failed disk cost the node, and its refill 17 to 20 days (an estimate from small refills).
-With RAID 6 it cost a fifth more disks. [The manual](../../docs/disks.md) says what an operator sees.
+With RAID 6 it cost a fifth more disks. [The manual](../../docs/operations/disks.md) says what an operator sees.
 
 **Decision.** Keep one store, one group commit and one index, in `dir`. Deal the pieces over the disks, put each disk behind a bulkhead, and treat its loss as a restart with absent segments, which repair already handles.
 
