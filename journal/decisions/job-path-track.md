@@ -15,7 +15,9 @@ The track's folders are `query` and `rpc` in `server/node`, and `testing/bench`.
 | The busiest node under 50-fold skew, over the median | 8.2 | 1.5 | `bench skew` |
 | Each of 1,000 nodes, over one of 57; their p99 | 0.43 to 0.48 at 492; 2.3 to 6.6 s | 0.85; 1 s | |
 
-None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Each row below is one run of one-processor nodes, with every job's cells counted and a few jobs compared with the reference. None failed.
+**Start from [the run on 180 machines](../measurements/faults-on-180.md).** There this path first collapsed, and once mended was level with that of 0.3.0. No target for real machines is met.
+
+Each row below is one run of one-processor nodes, with every job's cells counted and a few jobs compared with the reference. None failed.
 
 | nodes; the machine's load on 32 cores | code | result |
 |---|---|---|
@@ -41,7 +43,8 @@ None is shown to be met yet, since no run had 3 x 8 nodes or a quiet machine. Ea
 | One chooser of sites | **Only begun.** `SiteChooser` is the one class that asks other sites for their load, and judges it. |
 | The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | Merged. |
 | [Early work that survives other commits, and cheaper calls and tiles](cheap-calls.md) | Merged. A call wakes half as many threads. 0.2 ms a call and 0.1 ms a tile are not shown. |
-| [Quorum reads](quorum-reads.md) | The first argument was checked, and four of its claims fell. The mended design is commit `d987f6e7`: **not merged**, not checked, and off unless a client asks. |
+| [Quorum reads](quorum-reads.md) | **Not merged.** Commit `a49e5c329` makes them the default, and has the current page. On 3 x 2 nodes the p50 fell from 190 to 309 ms to 87 to 134, and the p99 without a leader from 3.2 s to 0.4 to 1.0. But only the Java client's `run` gains, and not the command or Python. No independent check has run, and one scenario of the simulation no longer reaches a job behind the horizon. |
+| Lending of hot tiles | **Not merged.** Commit `256b59c3e` has it, with its page. It evens out counted work on 12 nodes, from 2.4 to 4.3 to 1.2 to 1.3, but showed no gain in processor time there, and lent nothing that we could see on 180. No independent check has run. Splitting by measured cost was only modelled, in `6c122d892`. |
 | All else | Not begun. |
 
 ## What is decided, and on which numbers
@@ -68,7 +71,7 @@ The two lists share no file within a step. Anything that changes a message's mea
 | step | files | done when |
 |---|---|---|
 | 1. Take the figures on 3 x 8, on a quiet machine. | | Every phase above has three runs of each release, in turn. The `mix` and `triple` phases lose nothing to the timer. |
-| 2. Restart the 180 machines under the mix, with and without the wait of large jobs. | `ChunkWindow`, `WarmUp` | The second minute gives 2 s. |
+| 2. Make fewer calls, by [longer chunks](direct-reads.md#what-is-next), and spare the catalog's leader all scans and relays. Then restart the 180 machines under the mix, beside a control, and with and without the wait of large jobs. | `GroupReader`, `SparedVoters`, `ChunkWindow` | The second minute gives 2 s, and no job fails. |
 | 3. Count the verdicts there again. In place of the backoff, try a patience that follows the site's slowest recent ping. | `SlownessJudge`, `HealthNews` | A healthy site under the mix gives next to none, and `slow` and `frozen` lose nothing. |
 | 4. Let a merger at another site decline when it is busy, as a combiner does. That would replace the pings, and make sharing and offloading one rule. | `SiteChooser`, `ChunkSlots`, `MergerPlacement`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
 
@@ -79,14 +82,16 @@ The other choosers were read, and left. `OneSitePolicy` and `NearLimitPolicy` sa
 
 | step | files | done when |
 |---|---|---|
-| 1. Check the quorum reads independently. In their commit, `TRIXEL_RECORD_LATER=1` turns them on in every client, so the fault tests and `bench tail` can run with them. | `server/catalog`'s `peer` and `raft`, `JobAdmission`, both clients | `leaderless` gives 0.5 s on 3 x 8, and the fault tests of promise 2 pass. |
-| 2. Make them the default, by showing a job's id only once it is recorded. | both clients' reports | No promise has an exception. |
+| 1. Check the quorum reads independently. | `server/catalog`'s `peer` and `raft`, `JobAdmission` | `leaderless` gives 0.5 s on 3 x 8, and the fault tests of promise 2 pass. |
+| 2. Give them to the command and Python, which show a job's id with its answer. | both clients' reports | No promise has an exception. |
 | 3. Time a call and a tile on a quiet machine. Then try one lasting stream between two nodes, and a scanner that outlives its call. | `ScanService`, `NodeConnection` | 0.2 and 0.1 ms, and the tests of fairness pass unchanged. |
-| 4. Cheaper loading of cold pieces, which [costs nearly as much as the scan](../measurements/where-the-time-goes.md). | `ReadPlan`, `SegmentMapping` | Near the 0.15 s of direct reads. |
-| 5. Disposable copies of hot leaves, against splits by measured cost. Build both. This has the least evidence. | `HotTiles`, `SitePieces`, `HeavyPartners` | `bench skew` gives 1.5. |
+| 4. One read for a whole cold piece, after [direct reads](direct-reads.md). | `ReadPlan` | Near the 0.15 s that the disk needs. |
+| 5. Find why the busiest of 180 nodes still has 4.2 times the median's work, and whether lending began at all. | `HotTiles` | `bench skew` gives 1.5. |
 
 ## Traps
 
 - A test that expects `retried_tasks > 0` must run its job at once after the fault, as `ready_to_run` in `test_lost_nodes.py` does. Any node's call may tell the site.
 - The Java and Python clients have their own failover. One that has run fewer than eight jobs waits over a second when its own node freezes, whatever the nodes do.
+- `bench mix` keeps its large jobs running until its last ingest has ended, which can be minutes late. Wait for it before the next step.
+- An unmerged design needs a cherry-pick, since it came into history by a merge that took none of it.
 - Young nodes spend 39% of their time compiling, and a small job's cost falls fourfold in 150 s. Warm them before comparing.
