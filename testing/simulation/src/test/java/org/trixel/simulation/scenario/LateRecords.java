@@ -123,13 +123,13 @@ public final class LateRecords {
                 }
             }));
             Machine lost = cluster.machineOf(InterruptibleWaits.join(home)).orElseThrow();
-            var _ = lost.stop(/* losesPower= */ true);
+            Runnable restart = lost.stop(/* losesPower= */ true);
             cluster.log().stopHolding(Command.KindCase.CONFIRM);
             secondRecord.complete(cluster.log().holdBack(Command.KindCase.CONFIRM));
             commit.run();
             job.awaitAll();
             untap.run();
-            lost.start();
+            restart.run();
         }
         InterruptibleWaits.sleep(Duration.ofSeconds(30));
     }
