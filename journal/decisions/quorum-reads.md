@@ -1,6 +1,6 @@
 # A small job's snapshot by a quorum read
 
-It is the default from catalog format 9, for the Java client's `run` and for descriptions of datasets. Section 6 lists what a check should attack.
+It is the default from catalog format 9, for the Java client's `run` and for the description of one dataset. Section 6 lists what a check should attack.
 
 A job is confirmed by an entry of the log. That takes the leader's tick, a commit across sites and the news back, and it stops while there is no leader.
 A prototype on 3 x 6 nodes, 40 to 120 ms apart, gave a p50 of 173 ms for that, 49 for the messages of a quorum read, and 14 with no wait, as with a lease.
@@ -43,7 +43,7 @@ So the layout's frame says `is_unrecorded`, and the client keeps the submission,
 The first code had a switch, `TRIXEL_RECORD_LATER`, and an exception to promise 2. Both are gone.
 
 **Who gains is therefore narrow.** `trixel run` prints the id, and a Python result has it as a plain attribute. A read and then a write would be slower for them than the write alone, so they are written first (`runForId`).
-Python gains in the description that fixes its snapshot, which was a second write. The benchmarks use the Java client, and name jobs by `nameInLogs`, so **their figures are not the command's or Python's.**
+Python should gain in the description that fixes its snapshot, which was a second write; that was not timed. The benchmarks use the Java client, and name jobs by `nameInLogs`, so **their figures are not the command's or Python's.**
 To give those the rest, the id must leave the result, or the voters must keep records outside the log.
 
 What the second reading changed:
@@ -80,7 +80,7 @@ and with all before it. Nothing has led away since. So in either case every comm
 |---|---|
 | `QuorumModelTest`: 3,000 histories of a model of Raft with five nodes | A voter reports only what is committed; an unproven disk answers; a voter answers for any seats; or half way through a change, which is the first argument's flaw; an equal term settles. They are part of the test. |
 | `QuorumReadsTest`, `SeatChangesTest.noQuorumReadSucceedsHalfWay`: real voters | None was planted. |
-| Every schedule of the simulation: no read misses a version, and an id that is shown has its record, at the snapshot that was read | None was planted. |
+| Every schedule of the simulation: no read misses a version, and an id that is shown has its record, at the snapshot that was read | An id is shown without a second submission. |
 | The simulation's `LateRecords`, which runs the real rounds over logs that are always whole | A job joins a round that was already sent: one of three scripted schedules. A client resumes without its snapshot: a wrong answer in both that were tried. |
 
 The simulation also showed that a result with stripes needs its record, and so a leader. Such a job is now written first.
@@ -89,7 +89,22 @@ Not tested: the guard against another history (Q13) on real restored voters, a r
 
 ## 5. Measured
 
-FIGURES
+Three sites of two one-processor nodes, 40, 80 and 120 ms apart, on a machine with a load of 35 to 45 on 32 cores. At each site, this release's Java client and that of 0.3.0, whose jobs are written first,
+ran 13 tiny jobs a second each, at the same time and on the same young nodes. Every answer was compared, and none failed. A round is 120 jobs.
+
+| p50; p99, ms | written first | by a quorum read |
+|---|---|---|
+| At the leader's site, three rounds | 190 to 193; 310 to 359 | 100 to 104; 175 to 206 |
+| At the site 40 ms from it | 243 to 291; 392 to 420 | 87 to 98; 155 to 201 |
+| At the far site | 287 to 309; 441 to 490 | 134; 206 to 284 |
+| The leader is killed, one round: at its site | 374; 3,222 | 124; 998 |
+| Then, at the other two | 320; 3,183 and 440; 3,141 | 141; 434 and 150; 457 |
+
+The 998 is of a client whose own node was killed, and was not traced. No ingest was in flight: one at the leader's death makes jobs wait for the election (Q7).
+
+One run each of `bench tail --nodes-per-site 2 --round-trip-ms 40,80,120 --phases light,leaderless`, with about 30 jobs a phase and a load of 40 to 70, gave a p50 and p99 of 0.13 and 0.87 s before and 0.17 and 1.44 after in `light`,
+and 0.30 and 2.84 before and 0.20 and 0.68 after in `leaderless`. That is too few and too noisy to show the first row's gain, or to rule out a loss.
+What the rounds cost a relay with 15 voters, up to 700 calls a second, has not been measured. Nor has the second check of the job's text.
 
 ### The first code
 
