@@ -101,8 +101,7 @@ public final class DatasetLookup {
     public DatasetList.Builder describe(Principal caller, DescribeRequest request, Supplier<LostBatches> losses) {
         String nameOrEmpty = request.getDataset();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        boolean mustBeFresh = !request.getMayBeStale() || nameOrEmpty.isEmpty() || !catalog.isReady();
-        if (mustBeFresh && !(catalog.isReady() && catalog.syncByQuorum())) {
+        if (nameOrEmpty.isEmpty() || !catalog.isReady() || !(request.getMayBeStale() || catalog.syncByQuorum())) {
             catalog.sync(timeout);
         }
         long snapshot =
