@@ -128,3 +128,6 @@ The last row killed another node in each run, and the written one came just afte
 6. A cancellation is never escaped by a second id.
 7. Below format 9 no node is asked for a tail, and a client that does not set `may_record_later` is answered only after its record.
 8. A node that reaches no majority begins no job. Its late records hold 8 threads and 256 places at most, after which jobs are written first.
+
+**Open:** `revocationsCancellationsAndTagsHoldUnderFaults` fails with this change. No schedule breaks a promise, but none of the 24 reaches "job behind the horizon" any more. That event is left to chance, and the schedules have
+shifted. `Accounts` should end with a job at a tag that the horizon has passed. Its seeds and its check were left as they are.
