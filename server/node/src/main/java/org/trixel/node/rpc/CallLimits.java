@@ -27,6 +27,7 @@ final class CallLimits {
             entry(PeersGrpc.getReadPagesMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getProveCompletenessMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getReportLoadMethod(), Duration.ofSeconds(20)),
+            entry(PeersGrpc.getTakeLoansMethod(), Duration.ofSeconds(5)),
             entry(PeersGrpc.getShareCrashesMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getReportTrafficMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getKeepSummariesMethod(), Duration.ofSeconds(20)),

@@ -45,6 +45,12 @@ final class SkewCommand extends StagedCommand {
     @Option(names = "--repeats", paramLabel = "N", description = "Timed runs of each job (default: 5).")
     int repeats = 5;
 
+    @Option(names = "--lend-only", description = "Splits no tile, to show what lending does by itself.")
+    boolean lendOnly;
+
+    @Option(names = "--no-reuse", description = "Jobs scan every cell. Otherwise summaries serve most of them.")
+    boolean noReuse;
+
     @Option(names = "--timeout", paramLabel = "T", description = "How long to wait without progress (default: 60s).")
     Duration timeout = Duration.ofSeconds(60);
 
@@ -75,7 +81,7 @@ final class SkewCommand extends StagedCommand {
         SkewReport report;
         try (ClientPool clients = new ClientPool(environment, timeout);
                 var line = new ProgressLine(terminal(), "Starting")) {
-            report = new SkewBenchmark(seed, scale, repeats, clients, line::show).run(output);
+            report = new SkewBenchmark(seed, scale, repeats, !noReuse, clients, line::show).run(output, !lendOnly);
         }
         terminal().answer(report, () -> describe(report));
         return report.wentWell();
@@ -112,7 +118,9 @@ final class SkewCommand extends StagedCommand {
                 row("median tile", report, state -> HumanFormat.bytes(state.medianTileBytes())),
                 row("all copies", report, state -> format("%.0f MB", state.bytes() / 1e6)),
                 row("fullest node / median", report, state -> format("%.2f", state.fullest())),
-                row("busiest node / median", report, state -> format("%.2f", state.busiest())));
+                row("busiest node / median", report, state -> format("%.2f", state.busiest())),
+                row("the same, by counted work", report, state -> format("%.2f", state.busiestByCount())),
+                row("cells moved for those jobs", report, state -> HumanFormat.bytes(state.cellBytes())));
     }
 
     private static List<String> row(String name, SkewReport report, Function<State, String> figure) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.bench.check.AnswerChecker;
@@ -27,6 +28,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.MapReply;
+import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.synthetic.SkewedArchive;
@@ -42,6 +44,9 @@ public final class SkewBenchmark {
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     /** The map has settled when it has not changed for this long, with jobs running. */
     private static final Duration SETTLED = INTERVAL.multipliedBy(8);
+
+    /** Loans begin when splits have ended, and go by the work that was counted since. */
+    private static final int LENDING_ROUNDS = 3;
 
     private static final Duration MAX_SPLIT_WAIT = Duration.ofMinutes(15);
 
@@ -60,21 +65,26 @@ public final class SkewBenchmark {
     private final Consumer<String> stages;
     private final TileMapClient tiles;
     private final List<SkewJob> jobs;
-    private final SkewJobRunner runner = new SkewJobRunner();
+    private final SkewJobRunner runner;
 
     /** @param stages is told what is being done */
-    public SkewBenchmark(int seed, double scale, int repeats, ClientPool clients, Consumer<String> stages) {
+    public SkewBenchmark(int seed, double scale, int repeats, boolean mayReuse, ClientPool clients, Consumer<String> stages) {
         this.archive = new SkewedArchive(seed, scale);
         this.scale = scale;
         this.repeats = repeats;
         this.clients = clients;
         this.stages = stages;
+        runner = new SkewJobRunner(mayReuse);
         tiles = clients.of(0).tiles();
         jobs = SkewJob.all(archive);
     }
 
-    /** Leaves the federation's settings as it found them. */
-    public SkewReport run(Path evidence) throws IOException {
+    /**
+     * Leaves the federation's settings as it found them.
+     *
+     * @param splits if not, hot tiles are only lent
+     */
+    public SkewReport run(Path evidence, boolean splits) throws IOException {
         checkUnused();
         SplitSettingsProto settings = map(1).getSplitting();
         CompactionSettings compaction = clients.of(0)
@@ -89,7 +99,9 @@ public final class SkewBenchmark {
             load();
             round();
             SkewReport.State off = measure("off");
-            SkewReport.Change change = letSplit();
+            SkewReport.Change change = letSplit(splits);
+            stages.accept("Lending");
+            IntStream.range(0, LENDING_ROUNDS).forEach(_ -> round());
             SkewReport.State on = measure("on");
             stages.accept("Checking");
             return new SkewReport(
@@ -127,14 +139,14 @@ public final class SkewBenchmark {
         }
     }
 
-    private SkewReport.Change letSplit() {
+    private SkewReport.Change letSplit(boolean splits) {
         stages.accept("Splitting, while jobs run");
         long splitsBefore = map(1).getSplits();
         int runsBefore = runner.runs();
         double floors = scale * Math.min(1, MAX_NODES_AT_FULL_FLOORS / map(1).getNodesCount());
         tiles.setSplitting(SplitSettingsProto.newBuilder()
                 .setOn(true)
-                .setFloorBytes(Math.round(floors * FLOOR_BYTES))
+                .setFloorBytes(splits ? Math.round(floors * FLOOR_BYTES) : Long.MAX_VALUE)
                 .setFloorLoadMillis(Math.round(floors * FLOOR_LOAD_MILLIS))
                 .setIntervalMillis(INTERVAL.toMillis())
                 .build());
@@ -174,7 +186,13 @@ public final class SkewBenchmark {
     private SkewReport.State measure(String state) {
         stages.accept("Measuring with splitting " + state);
         round();
-        Collection<Double> busy = scanSecondsDuring(this::round);
+        long bytesBefore = runner.answers().cellBytesWithinSites();
+        Map<String, NodeLoadReport> before = reports();
+        round();
+        Map<String, NodeLoadReport> after = reports();
+        long cellBytes = runner.answers().cellBytesWithinSites() - bytesBefore;
+        Collection<Double> busy = growth(before, after, NodeLoadReport::getScanSeconds);
+        Collection<Double> counted = growth(before, after, NodeLoadReport::getTotalWork);
         List<SkewReport.Timing> timings = jobs.stream().map(this::time).toList();
         MapReply map = map(MAX_TILES);
         List<Long> leaves = map.getLeavesList().stream()
@@ -190,6 +208,8 @@ public final class SkewBenchmark {
                 nodes.stream().mapToLong(Long::longValue).sum(),
                 Collections.max(nodes) / median(nodes),
                 Collections.max(busy) / median(busy),
+                Collections.max(counted) / median(counted),
+                cellBytes,
                 timings);
     }
 
@@ -217,17 +237,23 @@ public final class SkewBenchmark {
     }
 
     private Collection<Double> scanSecondsDuring(Runnable work) {
-        Map<String, Double> before = scanSeconds();
+        Map<String, NodeLoadReport> before = reports();
         work.run();
-        return scanSeconds().entrySet().stream()
-                .map(node -> node.getValue() - before.getOrDefault(node.getKey(), 0.0))
+        return growth(before, reports(), NodeLoadReport::getScanSeconds);
+    }
+
+    private static Collection<Double> growth(
+            Map<String, NodeLoadReport> before,
+            Map<String, NodeLoadReport> after,
+            ToDoubleFunction<NodeLoadReport> figure) {
+        return after.entrySet().stream()
+                .map(node -> figure.applyAsDouble(node.getValue())
+                        - figure.applyAsDouble(before.getOrDefault(node.getKey(), NodeLoadReport.getDefaultInstance())))
                 .toList();
     }
 
-    private Map<String, Double> scanSeconds() {
-        return map(1).getNodesList().stream()
-                .collect(Collectors.toMap(
-                        MapReply.Node::getName, node -> node.getReport().getScanSeconds()));
+    private Map<String, NodeLoadReport> reports() {
+        return map(1).getNodesList().stream().collect(Collectors.toMap(MapReply.Node::getName, MapReply.Node::getReport));
     }
 
     private MapReply map(int limit) {

@@ -13,6 +13,8 @@ public record SkewReport(int nodes, State off, Change change, State on, Answers 
      * @param fullest the most of those that a node holds, over the median node's
      * @param busiest the most processor time that a node's scans took, over the median node's, when every site ran
      *     every job
+     * @param busiestByCount likewise, by counted work
+     * @param cellBytes the raw and halo bytes that those jobs moved within sites
      */
     public record State(
             int tiles,
@@ -21,6 +23,8 @@ public record SkewReport(int nodes, State off, Change change, State on, Answers 
             long bytes,
             double fullest,
             double busiest,
+            double busiestByCount,
+            long cellBytes,
             List<Timing> jobs) {}
 
     /**

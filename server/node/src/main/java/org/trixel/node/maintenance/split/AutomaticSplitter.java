@@ -22,8 +22,8 @@ import org.trixel.protocol.v1.NodeLoadReport;
  * round takes a {@link LoadSurvey}, finds the {@link HotTiles}, has their holders estimate each possible split
  * ({@link SplitEstimator}), lets {@link SplitPolicy} choose among those, and begins the splits ({@link SplitProposer}).
  *
- * <p>A round begins only when the splits of the one before have been switched over. Rounds stop while the federation is
- * idle.
+ * <p>A round begins only when the splits of the one before have been switched over. One that finds nothing to split
+ * leaves any uneven work to the {@link Lender}. Rounds stop while the federation is idle.
  */
 public final class AutomaticSplitter implements MaintenancePlanner {
     /**
@@ -37,6 +37,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
 
     private final CatalogView catalog;
     private final SplitProposer proposer;
+    private final Lender lender;
     private final Stopwatch sinceRound = new Stopwatch();
     /** The bytes that tiles had when no split shape helped. They are estimated again when they have grown by half. */
     private final Cache<Tile, Long> indivisible =
@@ -63,6 +64,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     public AutomaticSplitter(PeerNetwork network, Catalog catalog) {
         this.catalog = catalog.view();
         this.proposer = new SplitProposer(network, catalog);
+        this.lender = new Lender(network, catalog.view());
     }
 
     @Override
@@ -94,6 +96,9 @@ public final class AutomaticSplitter implements MaintenancePlanner {
         List<ChildPlacement.Plan> plans = plans(hot, map);
         proposer.begin(plans, (_, _) -> {});
         plans.forEach(plan -> begun.put(plan.tileLoad().tile(), true));
+        if (plans.isEmpty()) {
+            lender.round(survey, map, settings);
+        }
     }
 
     private List<HotTile> affordable(List<HotTile> all, TileMap map, LoadSurvey survey) {

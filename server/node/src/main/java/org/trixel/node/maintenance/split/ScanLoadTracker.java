@@ -3,8 +3,6 @@ package org.trixel.node.maintenance.split;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.trixel.model.tile.Tile;
@@ -13,7 +11,8 @@ import org.trixel.protocol.rpc.Stopwatch;
 /**
  * Tracks the scan load of each tile on this node: the processor time of its scans, in seconds, decaying exponentially
  * with a half-life of two minutes. Scans record into it, and {@link TileLoadReporter} reads it. Only the busiest tiles
- * are remembered one by one, and it costs nothing while nothing is scanned. Thread-safe.
+ * are remembered one by one, and it costs nothing while nothing is scanned. Beside that it tracks <i>work</i>, which is counted
+ * from cells, and so is the same however busy the machine is. Thread-safe.
  */
 public final class ScanLoadTracker {
     static final Duration HALF_LIFE = Duration.ofMinutes(2);
@@ -21,23 +20,11 @@ public final class ScanLoadTracker {
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** A load in seconds, as it stood at some time. */
-    private record DecayingLoad(double seconds, Duration since) {
-        static final DecayingLoad NONE = new DecayingLoad(0, Duration.ZERO);
-
-        double at(Duration now) {
-            return seconds * Math.pow(0.5, (double) now.minus(since).toMillis() / HALF_LIFE.toMillis());
-        }
-
-        DecayingLoad plus(DecayingLoad later) {
-            return new DecayingLoad(at(later.since) + later.seconds, later.since);
-        }
-    }
-
     private final Supplier<Duration> clock;
-    private final Map<Tile, DecayingLoad> tiles = new HashMap<>();
-    private DecayingLoad forgotten = DecayingLoad.NONE;
+    private final DecayingLoads times = new DecayingLoads();
+    private final DecayingLoads counted = new DecayingLoads();
     private double totalSeconds;
+    private double totalWork;
 
     public ScanLoadTracker() {
         this(new Stopwatch()::elapsed);
@@ -57,25 +44,31 @@ public final class ScanLoadTracker {
         add(tile, (THREADS.getCurrentThreadCpuTime() - start) / 1e9);
     }
 
-    synchronized void add(Tile tile, double seconds) {
-        Duration now = clock.get();
-        totalSeconds += seconds;
-        tiles.merge(tile, new DecayingLoad(seconds, now), DecayingLoad::plus);
-        if (tiles.size() > MAX_TILES) {
-            forgetIdlerHalf(now);
+    /** @param isLendable whether any node of the site could have done this work */
+    public synchronized void count(Tile tile, double seconds, boolean isLendable) {
+        if (seconds <= 0) {
+            return;
+        }
+        totalWork += seconds;
+        if (isLendable) {
+            counted.add(tile, seconds, clock.get());
+        } else {
+            counted.addToOthers(seconds, clock.get());
         }
     }
 
+    synchronized void add(Tile tile, double seconds) {
+        totalSeconds += seconds;
+        times.add(tile, seconds, clock.get());
+    }
+
     synchronized Map<Tile, Double> byTile() {
-        Duration now = clock.get();
-        Map<Tile, Double> loads = new HashMap<>();
-        tiles.forEach((tile, load) -> loads.put(tile, load.at(now)));
-        return loads;
+        return times.byTile(clock.get());
     }
 
     /** The load of the tiles that are not remembered one by one. */
     synchronized double ofOtherTiles() {
-        return forgotten.at(clock.get());
+        return times.ofOthers(clock.get());
     }
 
     /** The processor time of all scans since the node started. It does not decay. */
@@ -83,13 +76,16 @@ public final class ScanLoadTracker {
         return totalSeconds;
     }
 
-    private void forgetIdlerHalf(Duration now) {
-        byTile().entrySet().stream()
-                .sorted(Comparator.comparingDouble(Map.Entry::getValue))
-                .limit(MAX_TILES / 2)
-                .forEach(cold -> {
-                    forgotten = forgotten.plus(new DecayingLoad(cold.getValue(), now));
-                    tiles.remove(cold.getKey());
-                });
+    synchronized double totalWork() {
+        return totalWork;
+    }
+
+    synchronized double work() {
+        return counted.total(clock.get());
+    }
+
+    /** By leaf, or by slice of a leaf. */
+    synchronized Map<Tile, Double> lendableWork() {
+        return counted.byTile(clock.get());
     }
 }

@@ -2,6 +2,7 @@ package org.trixel.node.maintenance.split;
 
 import com.google.common.collect.MinMaxPriorityQueue;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -27,6 +28,9 @@ import org.trixel.protocol.v1.TileLoadReport;
 public final class TileLoadReporter {
     /** Each report lists the sizes of all the node's tiles, in up to 1/32 of the heap. */
     private static final int MAX_AT_ONCE = 2;
+
+    /** A node's slices of now, and those of earlier rounds, whose work has not yet decayed. */
+    private static final int MAX_LENDABLE = 32;
 
     private final Semaphore turns = new Semaphore(MAX_AT_ONCE, /* fair= */ true);
     private final Member self;
@@ -78,8 +82,19 @@ public final class TileLoadReporter {
             return report.setLoad(report.getLoad() + (request.hasSelection() ? 0 : load.ofOtherTiles()))
                     .setBytesStored(store.bytesStored())
                     .setScanSeconds(load.totalSeconds())
+                    .setWork(load.work())
+                    .setTotalWork(load.totalWork())
+                    .addAllLendable(busiestOf(load.lendableWork()))
                     .build();
         });
+    }
+
+    static List<TileLoadReport> busiestOf(Map<Tile, Double> lendable) {
+        return lendable.entrySet().stream()
+                .sorted(Map.Entry.<Tile, Double>comparingByValue().reversed())
+                .limit(MAX_LENDABLE)
+                .map(work -> new Reading(work.getKey(), 0, work.getValue()).encode())
+                .toList();
     }
 
     private final class Tally {

@@ -143,7 +143,7 @@ public final class TileMapService {
         MapReply.Node.Builder node =
                 MapReply.Node.newBuilder().setName(member.name()).setSite(member.site());
         if (survey.nodes().containsKey(member)) {
-            node.setReport(survey.nodes().get(member).toBuilder().clearHottest());
+            node.setReport(survey.nodes().get(member).toBuilder().clearHottest().clearLendable());
         }
         return node.build();
     }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.federation.Member;
+import org.trixel.node.maintenance.split.LoanBook;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
@@ -52,9 +53,14 @@ public final class MergeService {
                 memory,
                 new OutstandingRequests(),
                 new OutstandingRequests(),
-                new StagePreparation.Known());
+                new StagePreparation.Known(),
+                new LoanBook(catalog::federation));
         stageChunks = new StageChunks(results.stages());
         aheadChunks = new AheadChunks(node, plans, results, maxAheadStandstill);
+    }
+
+    LoanBook loans() {
+        return node.loans();
     }
 
     CombineService combinerWithin(MemoryPool room) {

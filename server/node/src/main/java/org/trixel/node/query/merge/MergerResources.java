@@ -2,6 +2,7 @@ package org.trixel.node.query.merge;
 
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.node.maintenance.split.LoanBook;
 import org.trixel.node.rpc.OutstandingRequests;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -16,4 +17,5 @@ record MergerResources(
         MemoryBudget memory,
         OutstandingRequests smallJobRequests,
         OutstandingRequests largeJobRequests,
-        StagePreparation.Known keptStages) {}
+        StagePreparation.Known keptStages,
+        LoanBook loans) {}

@@ -53,5 +53,6 @@ public final class MergerRole {
                 PeersGrpc.getCombineMethod(),
                 PEER,
                 guard.guard(request -> request.getJob().getId(), forPeers(combiner::combine)));
+        routes.unary(PeersGrpc.getTakeLoansMethod(), PEER, merges.loans()::take);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.state.Carry;
@@ -47,6 +48,7 @@ final class TileScans {
     private final boolean scansAtSite;
     private final JobTrafficCounter traffic;
     private final Optional<HeavyPartners> heavyPartners;
+    private final LentTiles lent;
 
     TileScans(MergerResources node, MergeOrder order, Chunk chunk, JobTrafficCounter traffic) {
         this.node = node;
@@ -56,6 +58,7 @@ final class TileScans {
         plan = order.plan();
         heavyPartners = HeavyPartners.of(
                 plan, chunk, node.catalog(), node.network().self().site());
+        lent = new LentTiles(node, plan, chunk);
         scansAtSite = order.staysAtSite() || SiteBoundWork.scansRawValues(plan);
     }
 
@@ -105,7 +108,7 @@ final class TileScans {
     List<Tile> leavesOf(Tile tile) {
         return heavyPartners.isPresent()
                 ? heavyPartners.get().partsOf(tile)
-                : node.catalog().tileMap().leaves(tile, chunk::mayTouch);
+                : lent.partsOf(tile);
     }
 
     /** The leaves for which every node that may be asked is suspect. */
@@ -167,6 +170,7 @@ final class TileScans {
     private void ask(Member holder, ScanRequest template, List<Tile> tiles, Consumer<Answer> partials) {
         ScanRequest request = template.toBuilder()
                 .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
+                .setReadsFromSite(heavyPartners.isPresent() || lent.needsSite(holder, tiles))
                 .build();
         traffic.scan(holder, request, frame -> {
             node.smallJobRequests().reported(holder, frame.getScansUnderWay());
@@ -185,7 +189,6 @@ final class TileScans {
         return ScanRequest.newBuilder()
                 .setJob(plan.reference())
                 .addAllChunk(Longs.asList(chunk.toLongs()))
-                .setReadsFromSite(heavyPartners.isPresent())
                 .setStayAtSite(order.staysAtSite())
                 .setJobCells(plan.estimate().cells());
     }
@@ -200,10 +203,10 @@ final class TileScans {
                     node.catalog().federation().membersAt(node.network().self().site()));
         }
         ReplicaLocator<Tile> own = new TileReplicaLocator<>(node.catalog(), tile -> tile, batchesOf);
-        ReplicaLocator<Tile> all = heavyPartners
-                .map(heavy -> heavy.before(own, node.network()::isSuspect))
-                .orElse(own);
-        return scansAtSite ? all.only(node.network()::isAtThisSite) : all;
+        Predicate<Member> isAsked = member -> !scansAtSite || node.network().isAtThisSite(member);
+        return heavyPartners
+                .map(heavy -> heavy.before(own, node.network()::isSuspect).only(isAsked))
+                .orElseGet(() -> lent.before(own.only(isAsked)));
     }
 
     private List<StoredBatch> batchesOf(Tile tile) {

@@ -55,6 +55,7 @@ import org.trixel.node.data.SitePieces;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.ScanWork;
 import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
@@ -200,6 +201,7 @@ public final class ScanService {
         private final boolean readsFromSite;
         private final boolean staysAtSite;
         private final JobShare share;
+        private final ScanWork scanWork;
         private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
         private final TrixelSummaryService.Gatherer summaries;
@@ -230,6 +232,7 @@ public final class ScanService {
             isProbe = request.getIsProbe();
             readsFromSite = request.getReadsFromSite();
             staysAtSite = request.getStayAtSite();
+            scanWork = ScanWork.of(plan);
             share = plan.share(request.getJobCells());
             summaries = trixelSummaryService.new Gatherer(plan, !staysAtSite, traffic);
             stages = stageLoader
@@ -516,7 +519,10 @@ public final class ScanService {
                     scans.total().resumeFrom(carries);
                 }
                 LaneScans current = scans;
+                long before = current.total().state().cellCounts().cellsScanned();
                 boolean wasCold = DiskWaits.happenDuring(() -> load.measure(tile, () -> work.addTo(current)));
+                long cells = current.total().state().cellCounts().cellsScanned() - before - work.cellsReused();
+                load.count(tile, cells * scanWork.secondsACell(), scanWork.isLendable());
                 if (wasCold && !share.isSmall()) {
                     recentDiskReads.note(tile.trixel());
                 }

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.common.math.Quantiles;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -138,6 +139,72 @@ final class SkewModel {
         return new Outcome(overMedian(bytes), overMedian(loads), rounds, leaves.size());
     }
 
+    /**
+     * One run of every job at one site, after some rounds of lending.
+     *
+     * @param lent the share of the work that nodes did for leaves that they do not hold
+     * @param fetched the share that they did for slices that they had never been given before
+     */
+    record Lending(double busiest, double lent, double fetched, int slices) {}
+
+    /** The first has no loans. Between two, counted work decays as in 30 s. */
+    List<Lending> lend(int rounds, Duration floor) {
+        String site = "site0";
+        Map<Member, Map<Tile, Double>> remembered = new LinkedHashMap<>();
+        map.federation().membersAt(site).forEach(node -> remembered.put(node, new HashMap<>()));
+        Map<Tile, List<Loan>> loans = Map.of();
+        List<Lending> runs = new ArrayList<>();
+        while (runs.size() < rounds) {
+            Map<Member, Map<Tile, Double>> scans = new HashMap<>();
+            for (int job = 0; job < JOBS; job++) {
+                run(job, site, loans, scans);
+            }
+            runs.add(describe(scans, remembered, loans));
+            Map<Member, NodeLoadReport> reports = new LinkedHashMap<>();
+            remembered.forEach((node, work) -> {
+                work.replaceAll((_, seconds) -> seconds * Math.pow(0.5, 0.25));
+                scans.getOrDefault(node, Map.of()).forEach((tile, seconds) -> work.merge(tile, seconds, Double::sum));
+                reports.put(
+                        node,
+                        NodeLoadReport.newBuilder()
+                                .setWork(sum(work.values()))
+                                .addAllLendable(TileLoadReporter.busiestOf(work))
+                                .build());
+            });
+            loans = LoanPlanner.plan(reports, map, spared, floor);
+        }
+        return runs;
+    }
+
+    private Lending describe(
+            Map<Member, Map<Tile, Double>> scans,
+            Map<Member, Map<Tile, Double>> remembered,
+            Map<Tile, List<Loan>> loans) {
+        List<Double> loads = new ArrayList<>();
+        double lent = 0;
+        double fetched = 0;
+        for (var node : remembered.entrySet()) {
+            Map<Tile, Double> its = scans.getOrDefault(node.getKey(), Map.of());
+            loads.add(sum(its.values()));
+            for (var scan : its.entrySet()) {
+                if (!map.holds(node.getKey(), map.around(scan.getKey()))) {
+                    lent += scan.getValue();
+                    boolean isCached = node.getValue().keySet().stream().anyMatch(old -> old.contains(scan.getKey()));
+                    fetched += isCached ? 0 : scan.getValue();
+                }
+            }
+        }
+        return new Lending(
+                overMedian(loads),
+                lent / sum(loads),
+                fetched / sum(loads),
+                loans.values().stream().mapToInt(List::size).sum());
+    }
+
+    private static double sum(Collection<Double> figures) {
+        return figures.stream().mapToDouble(Double::doubleValue).sum();
+    }
+
     private static double overMedian(Collection<? extends Number> figures) {
         return figures.stream().mapToDouble(Number::doubleValue).max().orElseThrow()
                 / Quantiles.median().compute(figures);
@@ -190,7 +257,7 @@ final class SkewModel {
         double seconds = 0;
         for (String site : map.federation().sites()) {
             seconds = IntStream.range(0, JOBS)
-                    .mapToDouble(job -> run(job, site, scans))
+                    .mapToDouble(job -> run(job, site, Map.of(), scans))
                     .sum();
         }
         double runsRemembered = ScanLoadTracker.HALF_LIFE.toSeconds() / Math.log(2) / seconds;
@@ -236,12 +303,14 @@ final class SkewModel {
     }
 
     /** Deals a job's tiles to a site's holders as a merger does, and returns the seconds that it takes. */
-    private double run(int job, String site, Map<Member, Map<Tile, Double>> scans) {
+    private double run(int job, String site, Map<Tile, List<Loan>> loans, Map<Member, Map<Tile, Double>> scans) {
         Multiset<Member> dealt = HashMultiset.create();
         Map<Member, Double> busy = new HashMap<>();
         for (Tile tile : leaves.keySet()) {
             double seconds = SECONDS_A_CELL * cellsAPoint * pointsByJob.computeIfAbsent(tile, this::countByJob)[job];
-            if (seconds > 0) {
+            if (seconds > 0 && loans.containsKey(tile)) {
+                loans.get(tile).forEach(loan -> runSlice(job, tile, loan, scans));
+            } else if (seconds > 0) {
                 List<Member> twins = map.holders(tile).stream()
                         .filter(node -> node.site().equals(site))
                         .toList();
@@ -256,7 +325,18 @@ final class SkewModel {
                 scans.computeIfAbsent(chosen, _ -> new HashMap<>()).merge(tile, seconds, Double::sum);
             }
         }
-        return FIXED_SECONDS_A_JOB + Collections.max(busy.values());
+        return FIXED_SECONDS_A_JOB + busy.values().stream().reduce(0.0, Math::max);
+    }
+
+    private void runSlice(int job, Tile leaf, Loan loan, Map<Member, Map<Tile, Double>> scans) {
+        long points = requireNonNull(leaves.get(leaf)).stream()
+                .filter(point -> point.jobs().contains(job)
+                        && loan.slice().period().contains(point.cell().times()))
+                .count();
+        if (points > 0) {
+            scans.computeIfAbsent(loan.nodes().get(job % loan.nodes().size()), _ -> new HashMap<>())
+                    .merge(loan.slice(), SECONDS_A_CELL * cellsAPoint * points, Double::sum);
+        }
     }
 
     private int[] countByJob(Tile tile) {

@@ -1,0 +1,68 @@
+"""A tile that is too busy for its holders is scanned by other nodes of their site too, and no answer changes."""
+
+import numpy as np
+import pytest
+
+from harness.cluster import eventually
+from harness.files import write_swath
+
+UNITS = "hours since 2015-01-01"
+DAYS = ["2015-01-01", "2015-01-05"]
+CITY = (48, 11)
+ALIASES = ["a", "b", "c", "d"]
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    """No tile is large enough to be split."""
+    floors = {"split_floor": "1TB", "split_floor_load": "1s", "split_interval": "1s"}
+    return {"sites": 1, "nodes_per_site": 5, **floors}
+
+
+def swath(mirror, random, name, cells):
+    lat, lon = (middle + random.uniform(-1, 1, cells) for middle in CITY)
+    times = np.sort(random.uniform(0, 95, cells))
+    return write_swath(mirror.folder / f"{name}.nc", lat, lon, times, {"wind": random.random(cells)}, units=UNITS)
+
+
+def job(**compute):
+    """Each search counts for much work, and takes little time with so few partners."""
+    near = {"dataset": "masts", "match": "nearest", "km": 50, "within": "1h"}
+    return {
+        "from": "city",
+        "join": dict.fromkeys(ALIASES, near),
+        "time": DAYS,
+        "group": {"degrees": 1, "time": "day"},
+        "compute": compute or {"all": "sum(city.wind * (a.wind + b.wind + c.wind + d.wind))"},
+        "reuse": False,
+    }
+
+
+def moved(report):
+    return report["bytes"]["within_site"]["raw"] + report["bytes"]["within_site"]["halo"]
+
+
+def test_a_busy_tile_is_lent_and_answers_stay_exact(mirror, random):
+    cluster = mirror.cluster
+    mirror.load("masts", swath(mirror, random, "masts", 300), halo_km=50, halo_time="1h")
+    mirror.load("city", swath(mirror, random, "city", 1_000_000))
+    first = mirror.check(job())
+    assert moved(first) == 0
+
+    def lent_run():
+        report = mirror.run(job())
+        return report if moved(report) else None
+
+    mirror.verify(eventually(lent_run, "another node reads the tile"))
+
+    mirror.ingest("city", swath(mirror, random, "later", 1000))
+    mirror.check(job(middle="median(city.wind)"))
+    mirror.check(job(), snapshot=first["snapshot"])
+
+    [tile] = cluster.json("map", "--at={},{}".format(*CITY), "--time", "2015-01-03")["tiles"]
+    cluster.kill(next(name for name in reversed(cluster.names()) if name not in tile["holders"]))
+    mirror.check(job())
+
+    cluster.json("splitting", "off")
+    mirror.ingest("city", swath(mirror, random, "last", 1000))
+    assert moved(mirror.check(job())) == 0
