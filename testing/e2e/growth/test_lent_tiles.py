@@ -27,7 +27,7 @@ def swath(mirror, random, name, cells):
 
 def job(**compute):
     """Each search counts for much work, and takes little time with so few partners."""
-    near = {"dataset": "masts", "match": "nearest", "km": 50, "within": "1h"}
+    near = {"dataset": "masts", "match": "radius", "km": 50, "within": "1h", "reduce": "mean"}
     return {
         "from": "city",
         "join": dict.fromkeys(ALIASES, near),
@@ -45,7 +45,7 @@ def moved(report):
 def test_a_busy_tile_is_lent_and_answers_stay_exact(mirror, random):
     cluster = mirror.cluster
     mirror.load("masts", swath(mirror, random, "masts", 300), halo_km=50, halo_time="1h")
-    mirror.load("city", swath(mirror, random, "city", 1_000_000))
+    mirror.load("city", swath(mirror, random, "city", 400_000))
     first = mirror.check(job())
     assert moved(first) == 0
 

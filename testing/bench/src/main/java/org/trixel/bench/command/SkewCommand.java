@@ -48,9 +48,6 @@ final class SkewCommand extends StagedCommand {
     @Option(names = "--lend-only", description = "Splits no tile, to show what lending does by itself.")
     boolean lendOnly;
 
-    @Option(names = "--no-reuse", description = "Jobs scan every cell. Otherwise summaries serve most of them.")
-    boolean noReuse;
-
     @Option(names = "--timeout", paramLabel = "T", description = "How long to wait without progress (default: 60s).")
     Duration timeout = Duration.ofSeconds(60);
 
@@ -81,7 +78,7 @@ final class SkewCommand extends StagedCommand {
         SkewReport report;
         try (ClientPool clients = new ClientPool(environment, timeout);
                 var line = new ProgressLine(terminal(), "Starting")) {
-            report = new SkewBenchmark(seed, scale, repeats, !noReuse, clients, line::show).run(output, !lendOnly);
+            report = new SkewBenchmark(seed, scale, repeats, clients, line::show).run(output, !lendOnly);
         }
         terminal().answer(report, () -> describe(report));
         return report.wentWell();

@@ -65,16 +65,15 @@ public final class SkewBenchmark {
     private final Consumer<String> stages;
     private final TileMapClient tiles;
     private final List<SkewJob> jobs;
-    private final SkewJobRunner runner;
+    private final SkewJobRunner runner = new SkewJobRunner();
 
     /** @param stages is told what is being done */
-    public SkewBenchmark(int seed, double scale, int repeats, boolean mayReuse, ClientPool clients, Consumer<String> stages) {
+    public SkewBenchmark(int seed, double scale, int repeats, ClientPool clients, Consumer<String> stages) {
         this.archive = new SkewedArchive(seed, scale);
         this.scale = scale;
         this.repeats = repeats;
         this.clients = clients;
         this.stages = stages;
-        runner = new SkewJobRunner(mayReuse);
         tiles = clients.of(0).tiles();
         jobs = SkewJob.all(archive);
     }

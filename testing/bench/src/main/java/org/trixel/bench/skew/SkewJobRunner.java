@@ -37,17 +37,11 @@ final class SkewJobRunner {
     private final LongAdder cellBytesWithinSites = new LongAdder();
     private final LongAdder cellBytesAcrossSites = new LongAdder();
 
-    private final boolean mayReuse;
-
-    SkewJobRunner(boolean mayReuse) {
-        this.mayReuse = mayReuse;
-    }
-
     void run(SkewJob job, TrixelClient client) {
         ResultSample sample = new ResultSample(job.query(), WINDOWS, new SplittableRandom(1));
         Whole whole = new Whole();
         JobReport report = client.run(
-                new JobText(job.query().text(mayReuse)), OptionalLong.empty(), sample.beside(whole), ProgressListener.NONE);
+                new JobText(job.query().text()), OptionalLong.empty(), sample.beside(whole), ProgressListener.NONE);
         JobAnswer before = latest.put(job.name(), new JobAnswer(job.query(), report, sample));
         if (!Arrays.deepEquals(whole.values, first.computeIfAbsent(job.name(), _ -> whole).values)
                 || (before != null && !countsAgree(before.report(), report))) {

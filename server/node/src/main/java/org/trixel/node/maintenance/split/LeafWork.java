@@ -13,7 +13,7 @@ import org.trixel.model.tile.Tile;
  */
 final class LeafWork {
     /** Each slice reads the leaf's headers again. */
-    private static final int MAX_HALVINGS = 6;
+    private static final int MAX_HALVINGS = 8;
 
     record Slice(Tile leaf, Tile tile, double work) {}
 

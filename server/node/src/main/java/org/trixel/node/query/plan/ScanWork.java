@@ -1,7 +1,5 @@
 package org.trixel.node.query.plan;
 
-import com.google.common.collect.Lists;
-import java.util.List;
 import org.trixel.job.Job;
 import org.trixel.job.group.StampRule;
 import org.trixel.job.join.Join;
@@ -17,14 +15,14 @@ import org.trixel.model.dataset.TileSize;
  */
 public record ScanWork(double secondsACell, boolean isLendable) {
     private static final double GRID_NANOS = 2;
-    private static final double POINT_NANOS = 30;
-    private static final double SEARCH_NANOS = 70;
+    private static final double POINT_NANOS = 10;
+    private static final double SECONDS_A_TILE = 0.3e-3;
 
     public static ScanWork of(JobPlan plan) {
         Job job = plan.job();
         boolean isOnGrid = job.driver().schema().geometry() instanceof RectilinearGrid;
         return new ScanWork(
-                nanosACell(isOnGrid, Lists.transform(job.joins(), Join::match)) / 1e9,
+                ((isOnGrid ? GRID_NANOS : POINT_NANOS) + job.joins().stream().mapToDouble(ScanWork::nanosOf).sum()) / 1e9,
                 plan.inputs().isEmpty()
                         && plan.readsStoredCells()
                         && !job.hasRunningValues()
@@ -33,9 +31,9 @@ public record ScanWork(double secondsACell, boolean isLendable) {
                         && job.joins().stream().allMatch(join -> needsNoNeighbours(plan, join)));
     }
 
-    public static double nanosACell(boolean isOnGrid, List<Match> matches) {
-        long searches = matches.stream().filter(ScanWork::searchesByDistance).count();
-        return (isOnGrid ? GRID_NANOS : POINT_NANOS) + searches * SEARCH_NANOS;
+    /** Of one tile, in seconds. */
+    public double of(long cells) {
+        return cells > 0 ? SECONDS_A_TILE + cells * secondsACell : 0;
     }
 
     private static boolean needsNoNeighbours(JobPlan plan, Join join) {
@@ -45,10 +43,13 @@ public record ScanWork(double secondsACell, boolean isLendable) {
                 && join.dataset().halo().covers(plan.reach(join));
     }
 
-    private static boolean searchesByDistance(Match match) {
-        return switch (match) {
-            case Match.Nearest _, Match.Radius _ -> true;
-            case Match.Cell _, Match.InTrixel _, Match.Window _, Match.Offset _ -> false;
+    /** A popular tile's nearest partners are remembered, and those within a radius are not. */
+    private static double nanosOf(Join join) {
+        return switch (join.match()) {
+            case Match.Radius _ -> 200;
+            case Match.Window _ -> 30;
+            case Match.Nearest _ -> 10;
+            case Match.Cell _, Match.InTrixel _, Match.Offset _ -> 1;
         };
     }
 }

@@ -522,7 +522,7 @@ public final class ScanService {
                 long before = current.total().state().cellCounts().cellsScanned();
                 boolean wasCold = DiskWaits.happenDuring(() -> load.measure(tile, () -> work.addTo(current)));
                 long cells = current.total().state().cellCounts().cellsScanned() - before - work.cellsReused();
-                load.count(tile, cells * scanWork.secondsACell(), scanWork.isLendable());
+                load.count(tile, scanWork.of(cells), scanWork.isLendable());
                 if (wasCold && !share.isSmall()) {
                     recentDiskReads.note(tile.trixel());
                 }

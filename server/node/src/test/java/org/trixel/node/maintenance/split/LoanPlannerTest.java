@@ -67,7 +67,7 @@ class LoanPlannerTest {
 
     @Test
     void oneHotMomentIsCopiedToSeveralNodes() {
-        Tile moment = TileSplit.childrenOf(HOT, 0, 64).get(17);
+        Tile moment = TileSplit.childrenOf(HOT, 0, 256).get(17);
         scanned(nodes.getFirst(), moment, 1000);
 
         List<Loan> loans = requireNonNull(plan(10, List.of()).get(HOT));
