@@ -51,12 +51,19 @@ final class PatchCutter {
     private final HaloRule rule;
     private final @Nullable GridShares gridShares;
     private final FrameSlicer frameSlicer = new FrameSlicer(Patch.MAX_CELLS);
+    private @Nullable Trixel source;
 
     PatchCutter(Schema schema, Halo halo, Tiling tiling) {
         this.schema = schema;
         this.tiling = tiling;
         this.rule = new HaloRule(halo);
         this.gridShares = schema.geometry() instanceof RectilinearGrid grid ? new GridShares(grid, rule) : null;
+    }
+
+    /** Promises that every owned patch lies in this trixel, and every other within its halo. */
+    PatchCutter alreadyCutTo(Trixel trixel) {
+        source = trixel;
+        return this;
     }
 
     /** Hidden units included. A patch keeps the positions that it has decoded, so each is let go once it is used. */
@@ -90,7 +97,7 @@ final class PatchCutter {
         }
 
         List<Part> partsFor(Tile tile) {
-            if (!rule.mayReach(tile.trixel(), box)) {
+            if (!tile.trixel().equals(source) && !rule.mayReach(tile.trixel(), box)) {
                 return List.of();
             }
             TimeRange period = tile.period();
@@ -128,9 +135,11 @@ final class PatchCutter {
         }
 
         private CellShare shareOf(Trixel trixel) {
-            return patch instanceof GridPatch grid
-                    ? requireNonNull(gridShares).of(grid, trixel)
-                    : requireNonNull(pointShares).of(trixel);
+            if (pointShares == null) {
+                return requireNonNull(gridShares).of((GridPatch) patch, trixel);
+            }
+            // No step of a halo patch is at home, so none of its cells comes to be owned.
+            return trixel.equals(source) ? pointShares.all() : pointShares.of(trixel);
         }
 
         private int[] steps(IntPredicate isKept) {

@@ -76,8 +76,17 @@ public final class PieceSplitter {
 
     /** As {@link #to}, but each block is cut only as it is read. */
     public static Piece lazilyTo(Tile tile, Piece stored, Dataset dataset, Halo halo, Tiling tiling) {
-        LazySlices slices = new LazySlices();
+        return lazilyTo(tile, stored, dataset, new PatchCutter(dataset.schema(), halo, tiling));
+    }
+
+    /** Likewise, for a part of the piece's own tile. One that is only shorter is cut without placing any point again. */
+    public static Piece lazilyWithin(Tile part, Tile home, Piece stored, Dataset dataset, Halo halo, Tiling tiling) {
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
+        return lazilyTo(part, stored, dataset, stored.isUncut() ? cutter : cutter.alreadyCutTo(home.trixel()));
+    }
+
+    private static Piece lazilyTo(Tile tile, Piece stored, Dataset dataset, PatchCutter cutter) {
+        LazySlices slices = new LazySlices();
         PatchCutter.forEachPatch(
                 stored.unmarked(),
                 dataset,

@@ -32,12 +32,20 @@ final class PointShares {
         this.rule = rule;
     }
 
-    CellShare of(Trixel trixel) {
+    CellShare all() {
         CellShare share = new CellShare();
+        int cells = patch.cellCount();
+        Arrays.fill(share.inside(), 0, cells / Long.SIZE, -1L);
+        Arrays.fill(share.near(), 0, cells / Long.SIZE, -1L);
+        markInside(share, cells - cells % Long.SIZE, cells);
+        return share;
+    }
+
+    CellShare of(Trixel trixel) {
         if (TrixelCover.surelyHolds(trixel, patch.extent())) {
-            markInside(share, 0, patch.cellCount());
-            return share;
+            return all();
         }
+        CellShare share = new CellShare();
         HtmLocator locator = new HtmLocator(trixel.level());
         for (int run = 0; run < runs().size(); run++) {
             if (rule.mayReach(trixel, runs.get(run))) {

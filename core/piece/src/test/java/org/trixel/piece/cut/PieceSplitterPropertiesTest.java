@@ -206,6 +206,30 @@ class PieceSplitterPropertiesTest {
     }
 
     @Property(tries = 25)
+    void aSliceInTimeReadsAsIfItWereCut(@ForAll long seed) {
+        Scenario scenario = Scenario.random(seed);
+        Dataset dataset = scenario.dataset();
+        List<Batch> batches = scenario.cut();
+        for (Tile base : someTiles(batches, new Random(seed))) {
+            byte[] piece = piecesOf(batches, base).getFirst();
+            List<Tile> slices = children(base, base.trixel().level(), base.isTimeless() ? 1 : 4);
+            recut(scenario, List.of(piece), slices).forEach((slice, cut) -> {
+                List<Patch> lazy = PieceSplitter.lazilyWithin(
+                                slice, base, open(piece), dataset, dataset.halo(), scenario.tiling())
+                        .patches(dataset, _ -> true);
+                for (Predicate<Patch> kind : List.of(OWNED, HALO)) {
+                    CutterPropertiesTest.assertSameCells(
+                            lazy.stream()
+                                    .filter(kind)
+                                    .flatMap(patch -> Cell.of(patch, dataset.schema().layerCount()).stream())
+                                    .toList(),
+                            cellsOf(scenario, cut, kind));
+                }
+            });
+        }
+    }
+
+    @Property(tries = 25)
     void anUncutPieceReadsAsIfItWereCut(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);
         Dataset dataset = scenario.dataset();

@@ -61,7 +61,7 @@ final class LoanPlanner {
         this.nodes = nodes;
         mean = reports.values().stream().mapToDouble(NodeLoadReport::getWork).sum()
                 / nodes.stream().mapToDouble(map.federation()::weight).sum();
-        nodes.forEach(node -> loads.put(node, requireNonNull(reports.get(node)).getWork()));
+        reports.forEach((node, report) -> loads.put(node, report.getWork()));
         Map<Tile, Map<Member, Double>> doneBy = new HashMap<>();
         reports.forEach((node, report) -> {
             for (TileLoadReport part : report.getLendableList()) {
@@ -84,7 +84,7 @@ final class LoanPlanner {
      * the median one, and by more than the floor.
      *
      * @param reports of the site's nodes that are up
-     * @param spared are given nothing
+     * @param spared are given only leaves that have no other holder
      */
     static Map<Tile, List<Loan>> plan(
             Map<Member, NodeLoadReport> reports, TileMap map, List<Member> spared, Duration floor) {
@@ -105,7 +105,7 @@ final class LoanPlanner {
             holders.forEach(holder -> unlent.merge(holder, leaf.total() / holders.size(), Double::sum));
         });
         unlent.replaceAll((node, load) -> load / map.federation().weight(node));
-        double median = Quantiles.median().compute(unlent.values());
+        double median = Quantiles.median().compute(nodes.stream().map(unlent::get).toList());
         double busiest = Collections.max(unlent.values());
         return busiest > UNEVEN * median && busiest - Math.max(median, mean) > floorSeconds;
     }
@@ -176,7 +176,10 @@ final class LoanPlanner {
                 .map(Map.Entry::getKey);
     }
 
+    /** Those that a merger would ask. */
     private List<Member> holdersOf(Tile leaf) {
-        return map.holders(leaf).stream().filter(loads::containsKey).toList();
+        List<Member> up = map.holders(leaf).stream().filter(loads::containsKey).toList();
+        List<Member> unspared = up.stream().filter(nodes::contains).toList();
+        return unspared.isEmpty() ? up : unspared;
     }
 }

@@ -643,8 +643,8 @@ final class TileInputLoader {
         return part.equals(home)
                 ? PieceSplitter.lazily(
                         home, piece, dataset, batch.halo(), plan.tilings().of(dataset))
-                : PieceSplitter.lazilyTo(
-                        part, piece, dataset, batch.halo(), plan.tilings().of(dataset));
+                : PieceSplitter.lazilyWithin(
+                        part, home, piece, dataset, batch.halo(), plan.tilings().of(dataset));
     }
 
     /** Whether this node need not have the piece itself. */

@@ -2,6 +2,9 @@ package org.trixel.node.maintenance.split;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trixel.catalog.placement.SplitSettings;
@@ -22,5 +25,28 @@ class SkewAtScaleTest {
         assertThat(outcome.busiest()).isLessThan(1.5);
         assertThat(outcome.rounds()).isLessThan(16);
         assertThat(outcome.leaves()).isLessThan(64 * nodesASite);
+    }
+
+    @ParameterizedTest(name = "{0} nodes a site")
+    @CsvSource({"60, 6", "333, 33"})
+    void lendingAloneEvensOutASiteAndThenMovesLittle(int nodesASite, double scale) {
+        List<SkewModel.Lending> runs = new SkewModel(nodesASite, scale, 7, 0).lend(7, Duration.ofSeconds(1));
+
+        assertThat(runs.getFirst().busiest()).isGreaterThan(8);
+        assertThat(runs.getLast().busiest()).isLessThan(1.5);
+        assertThat(runs.getLast().fetched()).isLessThan(0.05);
+        assertThat(runs.getLast().slices()).isLessThan(8 * nodesASite);
+    }
+
+    @Test
+    void lendingEvensOutAJobThatIsFarDearerThanItsBytes() {
+        SkewModel model = new SkewModel(60, 60, 7, 0).withMeasuredCosts();
+        model.settle(new SplitSettings(true, 60_000_000, Duration.ofDays(1), Duration.ofSeconds(30)));
+
+        List<SkewModel.Lending> runs = model.lend(5, Duration.ofSeconds(1));
+
+        assertThat(runs.getFirst().busiest()).isGreaterThan(2);
+        assertThat(runs.getLast().busiest()).isLessThan(1.5);
+        assertThat(runs.getLast().lent()).isLessThan(0.25);
     }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.SplitSettings;
@@ -53,6 +54,7 @@ final class SkewModel {
     private static final int PATCH_MICRODEGREES = 3_000_000;
     private static final int VOTERS_A_SITE = 5;
     private static final int JOBS = 6;
+    private static final int JOB_BY_RADIUS = 3;
 
     /** The fullest and the busiest node, as multiples of the median one, in the archive's days. */
     record Outcome(double fullest, double busiest, int rounds, int leaves) {}
@@ -66,6 +68,7 @@ final class SkewModel {
     private final Set<Tile> indivisible = new HashSet<>();
     private final List<Member> spared;
     private TileMap map;
+    private IntToDoubleFunction secondsACell = _ -> SECONDS_A_CELL;
 
     /** @param otherBytesANode of other years, give or take 3% */
     SkewModel(int nodesASite, double scale, int seed, long otherBytesANode) {
@@ -85,6 +88,12 @@ final class SkewModel {
                 List.of(archive.imager(), archive.sounder(), archive.ice(), archive.storm(), archive.radar())) {
             add(archive, swath, (int) (PATCH_MICRODEGREES / Math.sqrt(scale)));
         }
+    }
+
+    /** As on warm nodes, which remember nearest partners, so that the one job by radius outweighs the rest. */
+    SkewModel withMeasuredCosts() {
+        secondsACell = job -> job == JOB_BY_RADIUS ? SECONDS_A_CELL : SECONDS_A_CELL / 10;
+        return this;
     }
 
     private void add(SkewedArchive archive, SyntheticProduct swath, int patchSide) {
@@ -307,7 +316,7 @@ final class SkewModel {
         Multiset<Member> dealt = HashMultiset.create();
         Map<Member, Double> busy = new HashMap<>();
         for (Tile tile : leaves.keySet()) {
-            double seconds = SECONDS_A_CELL * cellsAPoint * pointsByJob.computeIfAbsent(tile, this::countByJob)[job];
+            double seconds = secondsACell.applyAsDouble(job) * cellsAPoint * pointsByJob.computeIfAbsent(tile, this::countByJob)[job];
             if (seconds > 0 && loans.containsKey(tile)) {
                 loans.get(tile).forEach(loan -> runSlice(job, tile, loan, scans));
             } else if (seconds > 0) {
@@ -335,7 +344,7 @@ final class SkewModel {
                 .count();
         if (points > 0) {
             scans.computeIfAbsent(loan.nodes().get(job % loan.nodes().size()), _ -> new HashMap<>())
-                    .merge(loan.slice(), SECONDS_A_CELL * cellsAPoint * points, Double::sum);
+                    .merge(loan.slice(), secondsACell.applyAsDouble(job) * cellsAPoint * points, Double::sum);
         }
     }
 
