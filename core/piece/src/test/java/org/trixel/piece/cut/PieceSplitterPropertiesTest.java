@@ -221,7 +221,8 @@ class PieceSplitterPropertiesTest {
                     CutterPropertiesTest.assertSameCells(
                             lazy.stream()
                                     .filter(kind)
-                                    .flatMap(patch -> Cell.of(patch, dataset.schema().layerCount()).stream())
+                                    .flatMap(patch ->
+                                            Cell.of(patch, dataset.schema().layerCount()).stream())
                                     .toList(),
                             cellsOf(scenario, cut, kind));
                 }

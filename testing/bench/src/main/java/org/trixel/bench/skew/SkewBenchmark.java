@@ -252,7 +252,8 @@ public final class SkewBenchmark {
     }
 
     private Map<String, NodeLoadReport> reports() {
-        return map(1).getNodesList().stream().collect(Collectors.toMap(MapReply.Node::getName, MapReply.Node::getReport));
+        return map(1).getNodesList().stream()
+                .collect(Collectors.toMap(MapReply.Node::getName, MapReply.Node::getReport));
     }
 
     private MapReply map(int limit) {

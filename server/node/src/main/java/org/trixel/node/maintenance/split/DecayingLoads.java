@@ -45,7 +45,8 @@ final class DecayingLoads {
     }
 
     double total(Duration now) {
-        return ofOthers(now) + tiles.values().stream().mapToDouble(load -> load.at(now)).sum();
+        return ofOthers(now)
+                + tiles.values().stream().mapToDouble(load -> load.at(now)).sum();
     }
 
     private void forgetIdlerHalf(Duration now) {

@@ -71,10 +71,13 @@ final class LoanPlanner {
                 doneBy.computeIfAbsent(leaf, _ -> new HashMap<>()).merge(node, part.getLoad(), Double::sum);
             }
         });
-        leaves.values().removeIf(leaf -> map.isLeaf(leaf.tile())
-                && (leaf.total() < MIN_LEAF * mean || holdersOf(leaf.tile()).isEmpty()));
-        leaves.keySet().forEach(leaf -> requireNonNull(doneBy.get(leaf))
-                .forEach((node, work) -> loads.computeIfPresent(node, (_, load) -> Math.max(0, load - work))));
+        leaves.values()
+                .removeIf(leaf -> map.isLeaf(leaf.tile())
+                        && (leaf.total() < MIN_LEAF * mean
+                                || holdersOf(leaf.tile()).isEmpty()));
+        leaves.keySet()
+                .forEach(leaf -> requireNonNull(doneBy.get(leaf))
+                        .forEach((node, work) -> loads.computeIfPresent(node, (_, load) -> Math.max(0, load - work))));
         // The work of a tile that has been split since says nothing of who will be busy.
         leaves.keySet().removeIf(tile -> !map.isLeaf(tile));
     }
@@ -105,7 +108,8 @@ final class LoanPlanner {
             holders.forEach(holder -> unlent.merge(holder, leaf.total() / holders.size(), Double::sum));
         });
         unlent.replaceAll((node, load) -> load / map.federation().weight(node));
-        double median = Quantiles.median().compute(nodes.stream().map(unlent::get).toList());
+        double median =
+                Quantiles.median().compute(nodes.stream().map(unlent::get).toList());
         double busiest = Collections.max(unlent.values());
         return busiest > UNEVEN * median && busiest - Math.max(median, mean) > floorSeconds;
     }
@@ -132,7 +136,9 @@ final class LoanPlanner {
             }
             loans.computeIfAbsent(slice.leaf(), _ -> new ArrayList<>()).add(new Loan(slice.tile(), chosen));
         }
-        loans.values().forEach(all -> all.sort(Comparator.comparingLong(loan -> loan.slice().period().start())));
+        loans.values()
+                .forEach(all -> all.sort(
+                        Comparator.comparingLong(loan -> loan.slice().period().start())));
         return loans;
     }
 
@@ -170,7 +176,8 @@ final class LoanPlanner {
                 .map(node -> Map.entry(
                         node,
                         Hashing.murmur3_32_fixed()
-                                .hashLong((long) slice.hashCode() << 32 ^ node.name().hashCode())
+                                .hashLong((long) slice.hashCode() << 32
+                                        ^ node.name().hashCode())
                                 .asInt()))
                 .sorted(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey);

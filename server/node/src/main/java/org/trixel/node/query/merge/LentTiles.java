@@ -68,7 +68,9 @@ final class LentTiles {
                 int hash = Hashing.murmur3_32_fixed()
                         .hashLong((long) plan.id().hashCode() << 32 ^ chunk.firstPeriod())
                         .asInt();
-                chosen.put(loan.slice(), loan.nodes().get(Math.floorMod(hash, loan.nodes().size())));
+                chosen.put(
+                        loan.slice(),
+                        loan.nodes().get(Math.floorMod(hash, loan.nodes().size())));
             }
         }
         return slices.stream().map(Loan::slice);

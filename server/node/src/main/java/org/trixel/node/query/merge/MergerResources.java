@@ -1,8 +1,8 @@
 package org.trixel.node.query.merge;
 
 import org.trixel.catalog.view.CatalogView;
-import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.maintenance.split.LoanBook;
+import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.rpc.OutstandingRequests;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.CpuScheduler;

@@ -106,9 +106,7 @@ final class TileScans {
 
     /** A tile may have been split since it was listed, and then its holders let go of it. */
     List<Tile> leavesOf(Tile tile) {
-        return heavyPartners.isPresent()
-                ? heavyPartners.get().partsOf(tile)
-                : lent.partsOf(tile);
+        return heavyPartners.isPresent() ? heavyPartners.get().partsOf(tile) : lent.partsOf(tile);
     }
 
     /** The leaves for which every node that may be asked is suspect. */

@@ -22,7 +22,11 @@ public record ScanWork(double secondsACell, boolean isLendable) {
         Job job = plan.job();
         boolean isOnGrid = job.driver().schema().geometry() instanceof RectilinearGrid;
         return new ScanWork(
-                ((isOnGrid ? GRID_NANOS : POINT_NANOS) + job.joins().stream().mapToDouble(ScanWork::nanosOf).sum()) / 1e9,
+                ((isOnGrid ? GRID_NANOS : POINT_NANOS)
+                                + job.joins().stream()
+                                        .mapToDouble(ScanWork::nanosOf)
+                                        .sum())
+                        / 1e9,
                 plan.inputs().isEmpty()
                         && plan.readsStoredCells()
                         && !job.hasRunningValues()

@@ -45,7 +45,8 @@ class LoanPlannerTest {
     @Test
     void aHotLeafGoesToEveryNodeButTheSpared() {
         scanned(map.holders(HOT).getFirst(), HOT, 1000);
-        Member spared = nodes.stream().filter(node -> !map.holds(node, HOT)).findFirst().orElseThrow();
+        Member spared =
+                nodes.stream().filter(node -> !map.holds(node, HOT)).findFirst().orElseThrow();
 
         List<Loan> loans = requireNonNull(plan(10, List.of(spared)).get(HOT));
 
@@ -109,7 +110,10 @@ class LoanPlannerTest {
                 List.of(quarters.getFirst(), HOT),
                 List.of(Surveys.tile(131)))) {
             var request = LoanBook.encode(
-                    Map.of(HOT, slices.stream().map(slice -> new Loan(slice, nodes)).toList()), Duration.ofDays(1));
+                    Map.of(
+                            HOT,
+                            slices.stream().map(slice -> new Loan(slice, nodes)).toList()),
+                    Duration.ofDays(1));
 
             assertThatThrownBy(() -> book.take(request)).isInstanceOf(IllegalArgumentException.class);
         }

@@ -316,7 +316,9 @@ final class SkewModel {
         Multiset<Member> dealt = HashMultiset.create();
         Map<Member, Double> busy = new HashMap<>();
         for (Tile tile : leaves.keySet()) {
-            double seconds = secondsACell.applyAsDouble(job) * cellsAPoint * pointsByJob.computeIfAbsent(tile, this::countByJob)[job];
+            double seconds = secondsACell.applyAsDouble(job)
+                    * cellsAPoint
+                    * pointsByJob.computeIfAbsent(tile, this::countByJob)[job];
             if (seconds > 0 && loans.containsKey(tile)) {
                 loans.get(tile).forEach(loan -> runSlice(job, tile, loan, scans));
             } else if (seconds > 0) {
