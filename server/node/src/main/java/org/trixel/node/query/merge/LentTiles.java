@@ -112,7 +112,7 @@ final class LentTiles {
                 return ofLeaves.handoffNodes(node.catalog().tileMap().around(part));
             }
 
-            /** A chosen node has nothing of its own, so it serves only beside a live holder, and if it is as fit. */
+            // A chosen node has nothing of its own, so it serves only beside a live holder, and if it is as fit.
             @Override
             public List<Member> best(Tile part, PeerNetwork network, Predicate<Member> allowed) {
                 List<Member> own = ReplicaLocator.super.best(part, network, allowed);
