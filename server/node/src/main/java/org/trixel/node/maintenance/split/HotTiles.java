@@ -54,7 +54,7 @@ final class HotTiles {
     /** A tile that is shed need only come to a few children. */
     private static final double SHED_CHILD = 1 / 3.0;
     /** Load splits tiles down to this part of the floor. That ends the chase after one popular point. */
-    private static final double MIN_FOR_LOAD = 1 / 256.0;
+    private static final double MIN_FOR_LOAD = 1 / 16.0;
 
     /**
      * A tile to split.
@@ -155,7 +155,7 @@ final class HotTiles {
                 .forEach((site, nodes) -> {
                     double even = UNEVEN_LOAD * median(nodes, NodeLoadReport::getLoad);
                     if (nodes.stream().anyMatch(node -> node.getLoad() > even)) {
-                        double floor = MIN_SURPLUS * MIN_SURPLUS * settings.floorLoad().toMillis() / 1e3;
+                        double floor = settings.floorLoad().toMillis() / 1e3;
                         limits.put(site, Math.max(floor, SHARE_OF_LOAD * mean(nodes, NodeLoadReport::getLoad)));
                     }
                 });
