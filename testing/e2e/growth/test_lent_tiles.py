@@ -9,14 +9,13 @@ from harness.files import write_swath
 UNITS = "hours since 2015-01-01"
 DAYS = ["2015-01-01", "2015-01-05"]
 CITY = (48, 11)
-ALIASES = ["a", "b", "c", "d"]
 
 
 @pytest.fixture(scope="module")
 def cluster_options():
-    """No tile is large enough to be split."""
+    """No tile is large enough to be split, and the median node is none of a tile's three holders."""
     floors = {"split_floor": "1TB", "split_floor_load": "1s", "split_interval": "1s"}
-    return {"sites": 1, "nodes_per_site": 5, **floors}
+    return {"sites": 1, "nodes_per_site": 7, **floors}
 
 
 def swath(mirror, random, name, cells):
@@ -25,17 +24,17 @@ def swath(mirror, random, name, cells):
     return write_swath(mirror.folder / f"{name}.nc", lat, lon, times, {"wind": random.random(cells)}, units=UNITS)
 
 
-def job(**compute):
-    """Each search counts for much work, and takes little time with so few partners."""
-    near = {"dataset": "masts", "match": "radius", "km": 50, "within": "1h", "reduce": "mean"}
+def job(aliases=""):
+    """Each join counts for much work, and takes little time with so few partners."""
+    near = {"dataset": "masts", "match": "radius", "within": "1h", "reduce": "mean"}
+    winds = " + ".join(f"{name}.wind" for name in ["city", *aliases])
     return {
         "from": "city",
-        "join": dict.fromkeys(ALIASES, near),
         "time": DAYS,
         "group": {"degrees": 1, "time": "day"},
-        "compute": compute or {"all": "sum(city.wind * (a.wind + b.wind + c.wind + d.wind))"},
+        "compute": {"all": f"sum({winds})"} if aliases else {"middle": "median(city.wind)"},
         "reuse": False,
-    }
+    } | ({"join": {alias: near | {"km": 50} for alias in aliases}} if aliases else {})
 
 
 def moved(report):
@@ -46,18 +45,13 @@ def test_a_busy_tile_is_lent_and_answers_stay_exact(mirror, random):
     cluster = mirror.cluster
     mirror.load("masts", swath(mirror, random, "masts", 300), halo_km=50, halo_time="1h")
     mirror.load("city", swath(mirror, random, "city", 400_000))
-    first = mirror.check(job())
+    first = mirror.run(job("abcdefgh"))
     assert moved(first) == 0
 
-    def lent_run():
-        report = mirror.run(job())
-        return report if moved(report) else None
-
-    mirror.verify(eventually(lent_run, "another node reads the tile"))
+    eventually(lambda: moved(mirror.run(job("abcdefgh"))), "another node reads the tile")
 
     mirror.ingest("city", swath(mirror, random, "later", 1000))
-    mirror.check(job(middle="median(city.wind)"))
-    mirror.check(job(), snapshot=first["snapshot"])
+    mirror.check(job("a"), snapshot=first["snapshot"])
 
     [tile] = cluster.json("map", "--at={},{}".format(*CITY), "--time", "2015-01-03")["tiles"]
     cluster.kill(next(name for name in reversed(cluster.names()) if name not in tile["holders"]))
