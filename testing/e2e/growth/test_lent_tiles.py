@@ -9,6 +9,7 @@ from harness.files import write_swath
 UNITS = "hours since 2015-01-01"
 DAYS = ["2015-01-01", "2015-01-05"]
 CITY = (48, 11)
+MANY = [f"near{number}" for number in range(24)]
 
 
 @pytest.fixture(scope="module")
@@ -24,7 +25,7 @@ def swath(mirror, random, name, cells):
     return write_swath(mirror.folder / f"{name}.nc", lat, lon, times, {"wind": random.random(cells)}, units=UNITS)
 
 
-def job(aliases=""):
+def job(aliases=()):
     """Each join counts for much work, and takes little time with so few partners."""
     near = {"dataset": "masts", "match": "radius", "within": "1h", "reduce": "mean"}
     winds = " + ".join(f"{name}.wind" for name in ["city", *aliases])
@@ -32,7 +33,7 @@ def job(aliases=""):
         "from": "city",
         "time": DAYS,
         "group": {"degrees": 1, "time": "day"},
-        "compute": {"all": f"sum({winds})"} if aliases else {"middle": "median(city.wind)"},
+        "compute": {"all": f"sum({winds})"} if aliases else {"middle": "quantile(city.wind, 0.5)"},
         "reuse": False,
     } | ({"join": {alias: near | {"km": 50} for alias in aliases}} if aliases else {})
 
@@ -45,13 +46,16 @@ def test_a_busy_tile_is_lent_and_answers_stay_exact(mirror, random):
     cluster = mirror.cluster
     mirror.load("masts", swath(mirror, random, "masts", 300), halo_km=50, halo_time="1h")
     mirror.load("city", swath(mirror, random, "city", 400_000))
-    first = mirror.run(job("abcdefgh"))
+    first = mirror.run(job(MANY))
     assert moved(first) == 0
 
-    eventually(lambda: moved(mirror.run(job("abcdefgh"))), "another node reads the tile")
+    eventually(lambda: moved(mirror.run(job(MANY))), "another node reads the tile")
+    # Work decays, and the loans should outlast the checks.
+    for _ in range(3):
+        mirror.run(job(MANY))
 
     mirror.ingest("city", swath(mirror, random, "later", 1000))
-    mirror.check(job("a"), snapshot=first["snapshot"])
+    mirror.check(job(MANY[:1]), snapshot=first["snapshot"])
 
     [tile] = cluster.json("map", "--at={},{}".format(*CITY), "--time", "2015-01-03")["tiles"]
     cluster.kill(next(name for name in reversed(cluster.names()) if name not in tile["holders"]))
