@@ -41,7 +41,21 @@ Each cell has the busiest node over the median, for the worst of three seeds, an
 
 ## Real nodes
 
-REAL
+`bench skew --sites 1 --nodes-per-site 12 --scale 0.5 --repeats 1`, on one-processor nodes of a machine whose load was 20 to 70 on 32 cores. Each row is one run.
+The cells have the busiest node over the median, off and then on, in one run of each job.
+
+| | seed | by counted work | by processor time | leaves | MB moved: in all; in the measured runs |
+|---|---|---|---|---|---|
+| Splits, before this change | 1 | | 1.75, 1.50 | 759 | 0 |
+| Loans alone, before the quick cut below | 1 | 4.33, 1.16 | 1.62, 1.29 | 384 | 9.6; 0 |
+| Loans alone | 2 | 2.41, 1.30 | 1.27, **1.39** | 384 | 8.3; 0.9 |
+| Splits, with loans allowed | 2 | 2.75, 1.32 | 2.32, 1.24 | 746 | 0 |
+
+- Every answer of the 1,967 had the bits of its job's first, and a sample agreed with the reference.
+- **The gain in processor time is not shown.** The same unsplit map gave 1.27 and 2.32, so the noise is as large as the effect. A site of 12 is too small for much skew, and after splits nothing was lent.
+- Loans copied 2% of the stored bytes, where splits added 10% for good. The job by radius took the same processor time in slices. The storms' jobs took up to twice theirs, 10 to 50 ms more.
+- Counted work overstates the skew here, so it gives too little weight to the other jobs.
+- A slice in time no longer places its points in the trixel again (`PieceSplitter.lazilyWithin`). That was reasoned, and its gain was not measured by itself.
 
 ## Invariants
 

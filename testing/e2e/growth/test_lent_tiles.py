@@ -33,7 +33,7 @@ def job(aliases=()):
         "from": "city",
         "time": DAYS,
         "group": {"degrees": 1, "time": "day"},
-        "compute": {"all": f"sum({winds})"} if aliases else {"middle": "quantile(city.wind, 0.5)"},
+        "compute": {"all": f"sum({winds})"},
         "reuse": False,
     } | ({"join": {alias: near | {"km": 50} for alias in aliases}} if aliases else {})
 
@@ -59,7 +59,7 @@ def test_a_busy_tile_is_lent_and_answers_stay_exact(mirror, random):
 
     [tile] = cluster.json("map", "--at={},{}".format(*CITY), "--time", "2015-01-03")["tiles"]
     cluster.kill(next(name for name in reversed(cluster.names()) if name not in tile["holders"]))
-    mirror.check(job())
+    mirror.check(job() | {"compute": {"middle": "quantile(city.wind, 0.5)"}})
 
     cluster.json("splitting", "off")
     mirror.ingest("city", swath(mirror, random, "last", 1000))
