@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Crash recovery by log replay for one listed disk, at a start or when it returns. Each segment is read from where the
@@ -18,6 +19,10 @@ record DiskRecovery(Volumes volumes, SegmentInventory inventory, GroupCommitQueu
         NavigableMap<Integer, Long> found = files.list();
         if (!found.isEmpty()) {
             roster.pass(found.lastKey());
+        }
+        if (!queue.call(() -> claim(volume, found.keySet()))) {
+            throw new MountedDisk.Unfit(
+                    "its segments have the numbers of another disk's, as after the node was wiped without it");
         }
         // The latest first, so that no earlier record of a key counts for a while.
         for (Map.Entry<Integer, Long> segment : found.descendingMap().entrySet()) {
@@ -32,14 +37,25 @@ record DiskRecovery(Volumes volumes, SegmentInventory inventory, GroupCommitQueu
         queue.run(inventory::beginSaving);
     }
 
+    /**
+     * All or none. The index names a segment by its number alone, so it would take the pieces of another disk, even of one
+     * that is away, to be here, and those that are here to be dead.
+     */
+    private boolean claim(Volume volume, Set<Integer> segments) {
+        boolean areFree = segments.stream()
+                .allMatch(segment -> volumes.filesOf(segment).wasDeleted(segment)
+                        && inventory.diskOf(segment).map(volume.name()::equals).orElse(true));
+        if (areFree) {
+            segments.forEach(segment -> inventory.noteDisk(segment, volume));
+        }
+        return areFree;
+    }
+
     /** Returns false if the segment has meanwhile become due to be read anew. */
     private boolean adopt(Volume volume, int segment, long from, long length, List<RecordHeader> records)
             throws IOException {
         if (volume.isLost()) {
             throw new IOException("it went out of use while it was read");
-        }
-        if (!volumes.filesOf(segment).wasDeleted(segment)) {
-            throw new IOException("another disk has a segment %d too, as a copy of it would".formatted(segment));
         }
         if (inventory.indexedLength(segment) != from) {
             return false;

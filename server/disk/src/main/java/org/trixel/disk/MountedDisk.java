@@ -77,9 +77,14 @@ final class MountedDisk {
     /** Labels the disk if it is new. It has passed a probe, and none of its segments is known yet. */
     static MountedDisk open(Path path, DiskBay.Settings settings, DiskCalls calls, DiskRoster roster)
             throws IOException {
-        DiskLabel label = labelOf(path, settings.listed().node(), calls, roster);
+        DiskLabel label;
+        try {
+            label = labelOf(path, settings.listed().node(), calls, roster);
+        } finally {
+            // Also if it fails, or the next try would label the mount point of a disk that has been taken out.
+            roster.note(List.of(path));
+        }
         checkOrigin(label.folderOn(path), settings.listed().originFile(), calls);
-        roster.note(List.of(path));
         MountedDisk disk = new MountedDisk(path, label, settings, calls, roster);
         disk.probe();
         return disk;
@@ -147,6 +152,8 @@ final class MountedDisk {
             copyOrigin();
         } catch (NoSuchFileException _) {
             throw absent(path);
+        } catch (Unfit e) {
+            throw e;
         } catch (IOException e) {
             if (!e.toString().contains("No space left") && (freeBytes >= FULL_BYTES || freeBytes == 0)) {
                 throw e;
@@ -179,6 +186,8 @@ final class MountedDisk {
         if (own.isPresent()
                 && !Arrays.equals(
                         own.get(), calls.call("read", 0, () -> contentOf(copy)).orElse(null))) {
+            // The node may have joined another federation, if it had no pieces at its start and this disk came late.
+            checkOrigin(folder, originFile, calls);
             calls.run("sync", 0, () -> DurableFiles.write(copy, own.get()));
         }
     }

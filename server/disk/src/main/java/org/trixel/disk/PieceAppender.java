@@ -78,7 +78,7 @@ final class PieceAppender {
                 .filter(volume -> volume.segment() < floor || volume.hasFilledSegment())
                 .forEach(PieceAppender::closeSegment);
         List<RecordHeader> written = new ArrayList<>();
-        List<Volume> used = new ArrayList<>();
+        Map<Integer, Volume> used = new HashMap<>();
         IOException failure = new IOException("none of its disks works");
         while (!left.isEmpty()) {
             if (candidates.isEmpty()) {
@@ -90,8 +90,9 @@ final class PieceAppender {
             for (var write : writes.entrySet()) {
                 List<Map.Entry<PieceKey, byte[]>> share = shares.getOrDefault(write.getKey(), List.of());
                 try {
-                    written.addAll(DiskThreads.await(write.getValue()));
-                    used.add(write.getKey());
+                    List<RecordHeader> records = DiskThreads.await(write.getValue());
+                    written.addAll(records);
+                    used.put(records.getFirst().location().segment(), write.getKey());
                     share.forEach(piece -> left.remove(piece.getKey()));
                 } catch (IOException | RuntimeException | Error e) {
                     failure = new IOException(e.getMessage(), e);
@@ -108,8 +109,9 @@ final class PieceAppender {
         Map<Integer, Long> ends = new HashMap<>();
         written.forEach(record ->
                 ends.merge(record.location().segment(), record.location().end(), Math::max));
+        used.forEach(inventory::noteDisk);
         inventory.addListed(written, ends);
-        volumes.announceIfLost(used);
+        volumes.announceIfLost(used.values());
     }
 
     private static void closeSegment(Volume volume) {

@@ -1,5 +1,7 @@
 package org.trixel.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
@@ -37,6 +39,7 @@ final class PieceIndex implements AutoCloseable {
     private static final byte[] SEGMENTS_SEEN = {0, 0};
     private static final byte[] SCRUB_MARK = {0, 0, 0};
     private static final int INDEXED_LENGTH_PREFIX = 0;
+    private static final int DISK_PREFIX = 1;
     private static final int MEMTABLE_BYTES = 4 << 20;
     private static final int CACHE_BYTES = 16 << 20;
 
@@ -150,7 +153,7 @@ final class PieceIndex implements AutoCloseable {
 
     /** How much of a listed disk's segment has been indexed. What lies there and is not in the index is dead. */
     long indexedLength(int segment) {
-        return call(() -> Optional.ofNullable(database.get(indexedLengthKey(segment))))
+        return call(() -> Optional.ofNullable(database.get(keyOf(INDEXED_LENGTH_PREFIX, segment))))
                 .map(Longs::fromByteArray)
                 .orElse(0L);
     }
@@ -169,7 +172,7 @@ final class PieceIndex implements AutoCloseable {
                     batch.put(record.key(), encode(new Entry(record.location(), false)));
                 }
                 for (Map.Entry<Integer, Long> segment : indexedLengths.entrySet()) {
-                    batch.put(indexedLengthKey(segment.getKey()), Longs.toByteArray(segment.getValue()));
+                    batch.put(keyOf(INDEXED_LENGTH_PREFIX, segment.getKey()), Longs.toByteArray(segment.getValue()));
                 }
                 if (isHighest) {
                     // So that a release which knows no listed disks does not use their numbers again.
@@ -180,13 +183,24 @@ final class PieceIndex implements AutoCloseable {
         });
     }
 
-    void forgetSegment(int segment) {
-        remove(indexedLengthKey(segment));
+    /** The {@link Volume#name} of the listed disk whose segment a number means in this index. */
+    Optional<String> diskOf(int segment) {
+        return call(() -> Optional.ofNullable(database.get(keyOf(DISK_PREFIX, segment))))
+                .map(name -> new String(name, UTF_8));
     }
 
-    private static byte[] indexedLengthKey(int segment) {
+    void noteDisk(int segment, String disk) {
+        run(() -> database.put(unlogged, keyOf(DISK_PREFIX, segment), disk.getBytes(UTF_8)));
+    }
+
+    void forgetSegment(int segment) {
+        remove(keyOf(INDEXED_LENGTH_PREFIX, segment));
+        remove(keyOf(DISK_PREFIX, segment));
+    }
+
+    private static byte[] keyOf(int prefix, int segment) {
         return ByteBuffer.allocate(2 * Integer.BYTES)
-                .putInt(INDEXED_LENGTH_PREFIX)
+                .putInt(prefix)
                 .putInt(segment)
                 .array();
     }

@@ -147,6 +147,16 @@ final class SegmentInventory implements AutoCloseable {
         return call(open -> open.indexedLength(segment));
     }
 
+    /** As {@link PieceIndex#diskOf}. */
+    Optional<String> diskOf(int segment) {
+        return call(open -> open.diskOf(segment));
+    }
+
+    /** Before any of the segment's records is added. */
+    void noteDisk(int segment, Volume volume) {
+        run(open -> open.noteDisk(segment, volume.name()));
+    }
+
     /** For a listed disk's segment that has been deleted. Any thread may call it. */
     void forgetSegment(int segment) {
         run(open -> open.forgetSegment(segment));

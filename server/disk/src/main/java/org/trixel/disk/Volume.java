@@ -30,6 +30,11 @@ final class Volume {
         return files;
     }
 
+    /** That of its folder, which on a listed disk has the disk's id. */
+    String name() {
+        return String.valueOf(files.folder().getFileName());
+    }
+
     DiskRoom room() {
         return room;
     }

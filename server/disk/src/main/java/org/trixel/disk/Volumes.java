@@ -1,6 +1,5 @@
 package org.trixel.disk;
 
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -38,9 +37,7 @@ final class Volumes {
     synchronized boolean add(Volume volume) {
         listed.removeIf(Volume::isLost);
         recovered.removeIf(Volume::isLost);
-        // The folder is named by the disk's id.
-        Path name = volume.files().folder().getFileName();
-        return listed.stream().noneMatch(other -> other.files().folder().endsWith(name)) && listed.add(volume);
+        return listed.stream().noneMatch(other -> other.name().equals(volume.name())) && listed.add(volume);
     }
 
     /** From now on it takes pieces. */
