@@ -114,6 +114,7 @@ public final class Node implements AutoCloseable {
                 () -> watchdog.fault().isPresent(),
                 stopped::completeExceptionally));
         network.follow(catalog.view());
+        network.followRepairRate(() -> catalog.members().healing().getRepairMbit());
         network.shutOut(revocations::contains);
         WanScheduler wanScheduler = own(new WanScheduler(catalog.view()::federation, self, dialer));
         network.use(wanScheduler);

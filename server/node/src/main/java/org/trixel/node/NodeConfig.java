@@ -7,10 +7,13 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,7 +39,8 @@ import org.trixel.protocol.security.TokenHashes;
  *
  * @param dir where the node keeps its data, and nothing else
  * @param listen the address that the node binds
- * @param repairMbit how much repair traffic the node's whole site may send to one other site, in Mbit/s
+ * @param repairMbit how much repair traffic the node's whole site may send to one other site, in Mbit/s, unless the
+ *     catalog has a rate
  * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
  * @param initialRetention is proposed to the catalog if nobody has set a retention yet; from then on the catalog
  *     decides
@@ -88,8 +92,10 @@ public record NodeConfig(
             @Nullable String keepJobs,
             boolean allowSmall,
             List<Member> nodes,
+            @Nullable Map<String, String> racks,
             @Nullable List<Member> joined,
             @Nullable Double weight,
+            @Nullable String rack,
             @Nullable Integer httpPort,
             @Nullable String httpCertificate,
             @Nullable String httpKey,
@@ -111,6 +117,12 @@ public record NodeConfig(
         }
         if (all.stream().map(Member::name).distinct().count() < all.size()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Two of 'nodes' have the same name. Give each its own.");
+        }
+        if (!members.settings().rack().isEmpty() && members.initialMembers().find(name).isPresent()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'rack' is for a node that has yet to join. Remove it, and run 'trixel member rack %s RACK'.",
+                    name);
         }
         if (!(repairMbit > 0)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
@@ -143,7 +155,7 @@ public record NodeConfig(
                 name,
                 dir,
                 listen,
-                new SeedMembers(members.initialMembers(), joined, members.weight()),
+                new SeedMembers(members.initialMembers(), joined, members.settings()),
                 credentials,
                 http);
     }
@@ -151,7 +163,7 @@ public record NodeConfig(
     /** For a new node of the same federation, with the same settings. */
     public NodeConfig forNewcomer(
             Member newcomer,
-            double weight,
+            MemberSettings settings,
             Path itsDir,
             String itsListen,
             NodeCredentials itsCredentials,
@@ -162,7 +174,7 @@ public record NodeConfig(
                 newcomer.name(),
                 itsDir,
                 itsListen,
-                new SeedMembers(members.initialMembers(), joined, weight),
+                new SeedMembers(members.initialMembers(), joined, settings),
                 itsCredentials,
                 itsHttp);
     }
@@ -206,9 +218,10 @@ public record NodeConfig(
                 folder.resolve(required("dir", file.dir())),
                 Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
                 new SeedMembers(
-                        new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
+                        new Federation(List.copyOf(required("nodes", file.nodes())), tiling)
+.withRacks(Maps.transformValues(Objects.requireNonNullElse(file.racks(), Map.of()), Strings::nullToEmpty)),
                         Objects.requireNonNullElse(file.joined(), List.of()),
-                        Objects.requireNonNullElse(file.weight(), MemberSettings.DEFAULT.weight())),
+                        MemberSettings.DEFAULT.withWeight(Objects.requireNonNullElse(file.weight(), MemberSettings.DEFAULT.weight())).withRack(Strings.nullToEmpty(file.rack()))),
                 new NodeCredentials(
                         folder.resolve(required("authority", file.authority())),
                         folder.resolve(required("certificate", file.certificate())),
@@ -233,6 +246,7 @@ public record NodeConfig(
     }
 
     public void write(Path path) throws IOException {
+        Map<String, String> racks = members.initialMembers().racksByName();
         DurableFiles.write(
                 path,
                 YAML.writeValueAsBytes(new File(
@@ -255,8 +269,10 @@ public record NodeConfig(
                         Durations.format(initialRetention.jobs().toMillis()),
                         allowSmall,
                         members.initialMembers().members(),
+                        racks.isEmpty() ? null : racks,
                         members.joined(),
-                        members.weight(),
+                        members.settings().weight(),
+                        Strings.emptyToNull(members.settings().rack()),
                         http.port().orElse(null),
                         http.certificate().map(Path::toString).orElse(null),
                         http.key().map(Path::toString).orElse(null),

@@ -1,5 +1,6 @@
 package org.trixel.cluster;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -74,7 +75,7 @@ final class ClusterSetup {
                             allowSmall,
                             HttpSettings.onPort(httpPort))
                     .write(folder.configFile(name));
-            nodes.add(listing(folder, member).withHttpPort(httpPort));
+            nodes.add(listing(folder, member, federation.settingsOf(member)).withHttpPort(httpPort));
         }
         // The nodes may be started by other means than ClusterProcesses, as in the training run.
         folder.bootstrapPermit(federation).grant();
@@ -88,9 +89,11 @@ final class ClusterSetup {
     }
 
     /** Adds a node, which joins when it is started, and returns its name. The folder must be locked. */
-    static String add(ClusterFolder folder, String site, MemberSettings memberSettings) throws IOException {
+    static String add(ClusterFolder folder, String site, MemberSettings asked) throws IOException {
         ClusterFolder.Settings settings = folder.settings();
         ClusterState clusterState = folder.state();
+        List<LocalNode> neighbours = clusterState.nodes().stream().filter(node -> node.site().equals(site)).toList();
+        MemberSettings memberSettings = asked.rack().isEmpty() ? asked.withRack(settings.spec().emptiestRack(neighbours)) : asked;
         Member newcomer = settings.spec()
                 .newMember(
                         NewNodeSetup.nextNameAt(site, settings.federation().members()),
@@ -103,7 +106,7 @@ final class ClusterSetup {
         NodeConfig model = NewNodeSetup.readConfig(configs.getFirst());
         NodeConfig config = model.forNewcomer(
                 newcomer,
-                memberSettings.weight(),
+                memberSettings,
                 folder.dataFolder(newcomer.name()),
                 model.listen(),
                 issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer),
@@ -117,7 +120,7 @@ final class ClusterSetup {
                 folder,
                 new ClusterFolder.Settings(
                         settings.spec(), settings.federation().with(newcomer, MemberSettings.DEFAULT)),
-                clusterState.plus(listing(folder, newcomer).withHttpPort(httpPort)));
+                clusterState.plus(listing(folder, newcomer, memberSettings).withHttpPort(httpPort)));
         return newcomer.name();
     }
 
@@ -129,10 +132,11 @@ final class ClusterSetup {
                 folder.secrets());
     }
 
-    private static LocalNode listing(ClusterFolder folder, Member member) {
+    private static LocalNode listing(ClusterFolder folder, Member member, MemberSettings settings) {
         return new LocalNode(
                 member.name(),
                 member.site(),
+                Strings.emptyToNull(settings.rack()),
                 0,
                 "https://" + EmulatorRoutes.LOOPBACK + ":" + member.port(),
                 null,

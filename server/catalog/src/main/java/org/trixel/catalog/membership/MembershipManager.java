@@ -361,7 +361,7 @@ public final class MembershipManager implements AutoCloseable {
                 || attempt(() -> node.replica()
                         .members((command, timeout) -> writer.write(
                                 Authorship.signed(command, node.replica().view()), timeout))
-                        .join(node.self(), node.seedMembers().weight(), node.removedPredecessors(), writeTimeout()));
+                        .join(node.self(), node.seedMembers().settings(), node.removedPredecessors(), writeTimeout()));
     }
 
     private void renewDisk() {

@@ -85,7 +85,7 @@ final class SimulatedCatalog extends LoggedCatalog {
      */
     private void register() {
         if (view().federation().find(machine.member().name()).isEmpty()) {
-            members().join(machine.member(), 1, FOR_EVER);
+            members().join(machine.member(), machine.joinsWith(), List.of(), FOR_EVER);
         }
         while (!view().federation().hasLeft(machine.member())) {
             Registration start = machine.registration();

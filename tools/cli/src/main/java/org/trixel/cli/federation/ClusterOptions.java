@@ -24,6 +24,9 @@ public final class ClusterOptions {
             description = "Default: 5. It takes 3 sites of 5 to survive the loss of a site and two more nodes.")
     Optional<Integer> nodesPerSite = Optional.empty();
 
+    @Option(names = "--racks", paramLabel = "N", description = "Deals each site's nodes over so many racks.")
+    Optional<Integer> racks = Optional.empty();
+
     /**
      * This and {@code --wan-mbit} turn the link emulator on, which shows what distance costs; it gains no speed. Off
      * since it slows every call between sites, and is one more process. Give them to time or test a federation as if
@@ -95,6 +98,7 @@ public final class ClusterOptions {
                         maxCrossSiteBytes.orElse(base.limits().crossSiteBytes())),
                 heap.orElse(base.heap()),
                 sweepAfter.map(Duration::toMillis).orElse(base.sweepAfterMillis()),
-                processors.orElse(base.processors()));
+                processors.orElse(base.processors()),
+ racks.orElse(base.racks()));
     }
 }

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
         name = "configure",
         description = "Writes the configurations and certificates of a federation on real machines.")
 public final class ConfigureCommand extends AnsweringCommand {
-    @Parameters(paramLabel = "HOSTS", description = "A file with a line for each node: its site, and its host.")
+    @Parameters(paramLabel = "HOSTS", description = "A file with a line for each node: its site, its host, and perhaps rack=NAME.")
     Path hosts;
 
     @Option(
@@ -71,9 +71,10 @@ public final class ConfigureCommand extends AnsweringCommand {
 
     @Override
     public void run() {
-        List<Member> members = HostsFile.members(readHosts(), port);
+        Federation federation = HostsFile.federation(readHosts(), port, new Tiling(tileLevel, bucket.toMillis()));
+        List<Member> members = federation.members();
         new Deployment(
-                        new Federation(members, new Tiling(tileLevel, bucket.toMillis())),
+                        federation,
                         data,
                         retention.applyTo(RetentionPolicy.DEFAULT),
                         allowSmall)

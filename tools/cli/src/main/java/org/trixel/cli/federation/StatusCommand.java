@@ -2,6 +2,7 @@ package org.trixel.cli.federation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
     record NodeRow(
             String name,
             String site,
+            @Nullable String rack,
             boolean voter,
             boolean idleSeat,
             boolean leader,
@@ -90,6 +92,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
             return new NodeRow(
                     node.getName(),
                     node.getSite(),
+                    Strings.emptyToNull(node.getRack()),
                     node.getVoter(),
                     node.getHasIdleSeat(),
                     node.getLeader(),
@@ -125,7 +128,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
         List<String> cells() {
             return List.of(
                     name,
-                    site,
+                    rack == null ? site : site + ", " + rack,
                     voter ? "yes" : idleSeat ? "no: idle seat" : "",
                     BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString(),
                     Integer.toString(slots),
