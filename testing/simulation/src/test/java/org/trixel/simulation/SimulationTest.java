@@ -34,6 +34,7 @@ import org.trixel.simulation.scenario.NearCopies;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
 import org.trixel.simulation.scenario.Player;
+import org.trixel.simulation.scenario.RackLosses;
 import org.trixel.simulation.scenario.Schedules;
 import org.trixel.simulation.scenario.SharedEntries;
 import org.trixel.simulation.scenario.SilentNodes;
@@ -130,6 +131,7 @@ class SimulationTest {
             Map.entry("strays", LongStrays.class),
             Map.entry("backups", BackupSchedules.class),
             Map.entry("wiped", WipedSite.class),
+            Map.entry("racks", RackLosses.class),
             Map.entry("near", NearCopies.class),
             Map.entry("healing", Healing.class));
 
@@ -243,6 +245,20 @@ class SimulationTest {
                         "piece copied in peace",
                         "nodes made up for while a site is lost",
                         "ambush after SWITCH_OVER");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void copiesStayInDifferentRacksWhateverFails() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, RackLosses.class).play(seeds(System.getProperty("seeds", "1-6")), JVMS);
+
+        assertThat(outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.failure())
+                        .as("-Dracks -Dreplay=%d", outcome.seed())
+                        .isEmpty())
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("a rack lost at each site", "rack named late");
     }
 
     @Test

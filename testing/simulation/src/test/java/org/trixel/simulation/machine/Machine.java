@@ -14,6 +14,7 @@ import org.trixel.catalog.v1.Registration;
 import org.trixel.compute.reuse.ReusePolicy;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.node.Node;
 import org.trixel.node.NodeServices;
@@ -82,6 +83,10 @@ public final class Machine {
         disk = new Disk(world, cluster::dropped);
         renewIncarnation();
         boot();
+    }
+
+    MemberSettings joinsWith() {
+        return MemberSettings.DEFAULT.withRack(cluster.rackOf(member));
     }
 
     public Member member() {
