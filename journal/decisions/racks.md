@@ -46,7 +46,7 @@ Balancing is greedy, a slot from a fuller node to an emptier one. With racks it 
 1. Where no two nodes share a rack, the first table, the first voters and every planned move are those of release 0.3.0.
 2. The first table is a function of `nodes`, `racks` and the tiling, for ever. A node whose `racks` differ from the founding's does not start, and `member rack` never changes that table.
 3. When nothing is left to move and all nodes are up, each slot's holders at a site stand in as many racks as they can. Racks count if they have an active node that is not absent.
-4. No planned move lowers that number, unless the slot has an absent holder there, or drops a spare holder that is down.
+4. No planned move lowers that number, unless the slot has an absent holder at some site, or drops a spare holder that is down.
 5. Racks never keep an absent node from being made up for, and parting takes only the room that a round's healing leaves.
 6. Rounds end, and copies that are parted never cross a link.
 7. A seat passes between racks only within its site, one at a time, while every voter answers, and never from the leader. The exchanges end.
@@ -57,7 +57,7 @@ Balancing is greedy, a slot from a fuller node to an emptier one. With racks it 
 - Among over three sites, parting waits for moves between sites, as balancing does.
 - `status --check` does not fail for copies that share a rack. They show as copies left to make.
 - A catalog that is recovered from a backup has the racks of that time.
-- A drain of a dead node waits while the only rack that may take its slots is down or full. `member rack NAME ''` on the site's nodes lifts that.
+- A drain, even of a dead node that is not yet absent, waits while the only rack that may take its slots is down or full. `member rack NAME ''` on the site's nodes lifts that.
 
 ## The rate of repairs
 

@@ -23,7 +23,7 @@ def test_copies_and_seats_follow_the_racks_and_outlast_one(tmp_path, seed):
 
         def copies():
             rack = racks()
-            tiles = cluster.json("map", "--time", "2020-01-01", "2020-01-03")["tiles"]
+            tiles = cluster.json("map", limit=500)["tiles"]
             return {len({rack[name] for name in tile["holders"]}) for tile in tiles}
 
         assert racks() == {node["name"]: node["rack"] for node in cluster.nodes()}

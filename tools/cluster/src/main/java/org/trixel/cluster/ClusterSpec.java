@@ -99,6 +99,10 @@ public record ClusterSpec(
         return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, other, racks);
     }
 
+    public ClusterSpec withRacks(int other) {
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, processors, other);
+    }
+
     /** Names the nodes, and takes two ports for each. */
     Federation newFederation() throws IOException {
         Iterator<Integer> ports = PortAllocator.take(2 * sites * nodesPerSite).iterator();

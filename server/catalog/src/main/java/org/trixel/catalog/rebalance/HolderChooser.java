@@ -206,8 +206,8 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
         for (int missing = copies - here.size(); missing > 0; missing--) {
             int lacking = shares.racksLacking(site, here);
             newcomer(site, here, node -> shares.racksLacking(site, plus(here, node)) <= lacking)
-                    // A copy in the same rack is better than none. It is moved when another rack can take it.
-                    .or(() -> newcomer(site, here, _ -> draft.holdersAt(slot, site).stream().anyMatch(shares::isAbsent)))
+                    // A slot that lacks a copy waits for no rack, at any site. It is parted when another rack is able.
+                    .or(() -> newcomer(site, here, _ -> draft.holders(slot).stream().anyMatch(shares::isAbsent)))
                     .ifPresent(here::add);
         }
         return inOrder(slot, site, here);

@@ -128,8 +128,12 @@ class RackPlacementTest {
         assertThat(shrinking.settle().loads()).containsEntry("a2", TileMap.SLOTS / 2);
         assertApart(shrinking);
 
+        shrinking.isAble = node -> !List.of("a2", "b1").contains(node.name());
+        shrinking.change(shrinking.federation().member("b1"), old -> old.withAbsent(true));
+        assertThat(shrinking.settle().loads()).as("healing does not wait for it").containsEntry("b1", 0);
+
         shrinking.isAble = _ -> true;
-        assertThat(shrinking.settle().loads()).containsEntry("a2", TileMap.SLOTS);
+        assertThat(shrinking.settle().loads().get("a2")).isEqualTo(TileMap.SLOTS);
     }
 
     @Test
