@@ -48,8 +48,11 @@ public final class MembersClient {
 
     /** A node of an earlier release would pass over what it does not know. */
     private void requireFormatWithRacks(String subject) {
-        if (nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout).getFormat() < MemberSettings.FIRST_FORMAT_OF_RACKS) {
-            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "%s the operator to run 'trixel upgrade finalize' first.", subject);
+        if (nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
+                        .getFormat()
+                < MemberSettings.FIRST_FORMAT_OF_RACKS) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "%s the operator to run 'trixel upgrade finalize' first.", subject);
         }
     }
 

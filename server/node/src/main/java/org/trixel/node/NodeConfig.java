@@ -118,7 +118,8 @@ public record NodeConfig(
         if (all.stream().map(Member::name).distinct().count() < all.size()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Two of 'nodes' have the same name. Give each its own.");
         }
-        if (!members.settings().rack().isEmpty() && members.initialMembers().find(name).isPresent()) {
+        if (!members.settings().rack().isEmpty()
+                && members.initialMembers().find(name).isPresent()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "'rack' is for a node that has yet to join. Remove it, and run 'trixel member rack %s RACK'.",
@@ -219,9 +220,12 @@ public record NodeConfig(
                 Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
                 new SeedMembers(
                         new Federation(List.copyOf(required("nodes", file.nodes())), tiling)
-.withRacks(Maps.transformValues(Objects.requireNonNullElse(file.racks(), Map.of()), Strings::nullToEmpty)),
+                                .withRacks(Maps.transformValues(
+                                        Objects.requireNonNullElse(file.racks(), Map.of()), Strings::nullToEmpty)),
                         Objects.requireNonNullElse(file.joined(), List.of()),
-                        MemberSettings.DEFAULT.withWeight(Objects.requireNonNullElse(file.weight(), MemberSettings.DEFAULT.weight())).withRack(Strings.nullToEmpty(file.rack()))),
+                        MemberSettings.DEFAULT
+                                .withWeight(Objects.requireNonNullElse(file.weight(), MemberSettings.DEFAULT.weight()))
+                                .withRack(Strings.nullToEmpty(file.rack()))),
                 new NodeCredentials(
                         folder.resolve(required("authority", file.authority())),
                         folder.resolve(required("certificate", file.certificate())),

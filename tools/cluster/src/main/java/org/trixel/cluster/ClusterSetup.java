@@ -92,8 +92,11 @@ final class ClusterSetup {
     static String add(ClusterFolder folder, String site, MemberSettings asked) throws IOException {
         ClusterFolder.Settings settings = folder.settings();
         ClusterState clusterState = folder.state();
-        List<LocalNode> neighbours = clusterState.nodes().stream().filter(node -> node.site().equals(site)).toList();
-        MemberSettings memberSettings = asked.rack().isEmpty() ? asked.withRack(settings.spec().emptiestRack(neighbours)) : asked;
+        List<LocalNode> neighbours = clusterState.nodes().stream()
+                .filter(node -> node.site().equals(site))
+                .toList();
+        MemberSettings memberSettings =
+                asked.rack().isEmpty() ? asked.withRack(settings.spec().emptiestRack(neighbours)) : asked;
         Member newcomer = settings.spec()
                 .newMember(
                         NewNodeSetup.nextNameAt(site, settings.federation().members()),

@@ -122,7 +122,9 @@ public record ClusterSpec(
     String emptiestRack(List<LocalNode> nodesOfSite) {
         return IntStream.range(0, racks)
                 .mapToObj(ClusterSpec::rackName)
-                .min(Comparator.comparingLong(rack -> nodesOfSite.stream().filter(node -> rack.equals(node.rack())).count()))
+                .min(Comparator.comparingLong(rack -> nodesOfSite.stream()
+                        .filter(node -> rack.equals(node.rack()))
+                        .count()))
                 .orElse("");
     }
 

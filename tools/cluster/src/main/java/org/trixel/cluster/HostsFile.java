@@ -112,13 +112,16 @@ public final class HostsFile {
             }
             Stream<String> chosen =
                     columns.isEmpty() ? fields.stream() : columns.stream().map(fields::get);
-            List<String> pair = new ArrayList<>(chosen.filter(field -> !field.isEmpty()).toList());
+            List<String> pair =
+                    new ArrayList<>(chosen.filter(field -> !field.isEmpty()).toList());
             String rack = rackColumn < 0 ? "" : fields.get(rackColumn);
             if (pair.size() == 3 && pair.getLast().startsWith(RACK_PREFIX)) {
                 rack = pair.removeLast().substring(RACK_PREFIX.length());
             }
             if (pair.size() != 2) {
-                throw refusal("Each line must name one site and one host, as in 'oslo 10.1.0.7' or 'oslo 10.1.0.7 rack=r2', not '%s'.", content);
+                throw refusal(
+                        "Each line must name one site and one host, as in 'oslo 10.1.0.7' or 'oslo 10.1.0.7 rack=r2', not '%s'.",
+                        content);
             }
             add(pair, rack);
         }

@@ -233,7 +233,10 @@ public final class LocalCluster {
         try (TrixelClient client = observer(nodes(), CATALOG_TIMEOUT)) {
             client.datasets();
             if (!memberSettings.rack().isEmpty()) {
-                StateFormat.require(MemberSettings.FIRST_FORMAT_OF_RACKS, client.upgrade().status().getFormat(), "A rack");
+                StateFormat.require(
+                        MemberSettings.FIRST_FORMAT_OF_RACKS,
+                        client.upgrade().status().getFormat(),
+                        "A rack");
             }
         }
     }

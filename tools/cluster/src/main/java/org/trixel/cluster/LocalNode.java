@@ -15,7 +15,10 @@ import org.trixel.cluster.link.EmulatorRoutes;
 public record LocalNode(
         String name,
         String site,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String rack,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        String rack,
+
         long pid,
         String url,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String http,

@@ -40,10 +40,16 @@ class ClusterSetupTest {
         ClusterSetup.add(ClusterFolder.create(dir), "tallgrass", MemberSettings.DEFAULT);
         ClusterSetup.add(ClusterFolder.create(dir), "tallgrass", MemberSettings.DEFAULT.withRack("7"));
 
-        assertThat(cluster.nodes()).extracting(LocalNode::rack).containsExactly("rack1", "rack2", "rack3", "rack1", "rack2", "7");
-        List<SeedMembers> seeds = cluster.nodes().stream().map(node -> NodeConfig.read(cluster.configOf(node)).members()).toList();
+        assertThat(cluster.nodes())
+                .extracting(LocalNode::rack)
+                .containsExactly("rack1", "rack2", "rack3", "rack1", "rack2", "7");
+        List<SeedMembers> seeds = cluster.nodes().stream()
+                .map(node -> NodeConfig.read(cluster.configOf(node)).members())
+                .toList();
         assertThat(seeds).extracting(seed -> seed.settings().rack()).containsExactly("", "", "", "", "rack2", "7");
-        assertThat(seeds).extracting(seed -> seed.initialMembers().racksByName()).containsOnly(cluster.federation().racksByName());
+        assertThat(seeds)
+                .extracting(seed -> seed.initialMembers().racksByName())
+                .containsOnly(cluster.federation().racksByName());
         assertThat(cluster.federation().racksByName()).hasSize(4);
 
         Path founder = cluster.configOf(cluster.nodes().getFirst());
@@ -57,7 +63,10 @@ class ClusterSetupTest {
         LocalCluster cluster = LocalCluster.prepare(dir, ClusterSpec.of(1, 2));
         ClusterFolder folder = ClusterFolder.create(dir);
         ClusterSetup.add(folder, "tallgrass", MemberSettings.DEFAULT);
-        for (Path file : List.of(folder.stateFile(), folder.settingsFile(), cluster.configOf(cluster.nodes().getLast()))) {
+        for (Path file : List.of(
+                folder.stateFile(),
+                folder.settingsFile(),
+                cluster.configOf(cluster.nodes().getLast()))) {
             assertThat(file).content().doesNotContainPattern("racks?\"? ?:");
         }
     }

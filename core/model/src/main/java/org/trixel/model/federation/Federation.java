@@ -116,7 +116,8 @@ public final class Federation {
     /** Puts the named members in these racks. */
     public Federation withRacks(Map<String, String> racksByName) {
         Map<String, MemberSettings> changed = new HashMap<>(settingsByName);
-        racksByName.forEach((name, rack) -> changed.put(name, settingsOf(member(name)).withRack(rack)));
+        racksByName.forEach(
+                (name, rack) -> changed.put(name, settingsOf(member(name)).withRack(rack)));
         changed.values().removeIf(MemberSettings.DEFAULT::equals);
         return new Federation(members, tiling, Map.copyOf(changed), formerMembers);
     }

@@ -201,7 +201,8 @@ final class VoterAssignment {
         List<VoterSeat> seats = leader.seats();
         List<Member> voters = seats.stream().map(this::nodeOf).toList();
         Racks racks = new Racks(node.federation());
-        if (SeatExchange.find(racks, voters, node.self(), node.federation().active()).isEmpty()) {
+        if (SeatExchange.find(racks, voters, node.self(), node.federation().active())
+                .isEmpty()) {
             return false;
         }
         nextSpreading = new IdleTimeout(PLACEMENT_PERIOD);
@@ -213,14 +214,19 @@ final class VoterAssignment {
         if (exchange.isEmpty() || !silentSeats(leader).isEmpty()) {
             return false;
         }
-        VoterSeat next = offerSeats(List.of(exchange.get().spare())).get(exchange.get().spare());
+        VoterSeat next =
+                offerSeats(List.of(exchange.get().spare())).get(exchange.get().spare());
         if (next == null) {
             return false;
         }
         Member voter = exchange.get().voter();
         LOG.info("Giving the seat of {} to {}, whose rack has fewer.", voter, next.id());
         nextSpreading = new IdleTimeout(SILENT);
-        changeSeats(leader, seats.stream().map(seat -> nodeOf(seat).equals(voter) ? next : seat).toList());
+        changeSeats(
+                leader,
+                seats.stream()
+                        .map(seat -> nodeOf(seat).equals(voter) ? next : seat)
+                        .toList());
         return true;
     }
 
@@ -358,7 +364,8 @@ final class VoterAssignment {
      * The site's active nodes without a seat that answer and have caught up, beginning with the one whose turn it is.
      * The first turns go to the racks with the fewest of the voters that are still heard.
      */
-    private List<Member> liveSpares(String site, List<Member> voters, List<Member> heard, long turn) throws InterruptedException {
+    private List<Member> liveSpares(String site, List<Member> voters, List<Member> heard, long turn)
+            throws InterruptedException {
         List<Member> spares = new ArrayList<>(node.federation().membersAt(site));
         spares.removeIf(spare -> voters.contains(spare) || !node.federation().isActive(spare));
         long minIndex = node.replica().index() - MAX_ENTRIES_BEHIND;
@@ -367,7 +374,8 @@ final class VoterAssignment {
                 .filter(answer -> answer.getRegistered() && answer.getIndex() >= minIndex)
                 .filter(answer -> isRegistered(new VoterSeat(spare.name(), answer.getDisk())))
                 .isEmpty());
-        List<Member> staying = heard.stream().filter(node.federation()::isActive).toList();
+        List<Member> staying =
+                heard.stream().filter(node.federation()::isActive).toList();
         List<Member> inTurns = new ArrayList<>(new Racks(node.federation()).inTurns(spares, staying));
         Collections.rotate(inTurns, (int) -turn);
         return inTurns;

@@ -292,7 +292,9 @@ public final class CatalogNodeContext {
                                                 member.host(),
                                                 member.port(),
                                                 member.raftPort(),
- racks.containsKey(member.name()) ? ", in rack " + racks.get(member.name()) : "")))
+                                                racks.containsKey(member.name())
+                                                        ? ", in rack " + racks.get(member.name())
+                                                        : "")))
                 .map(CatalogNodeContext::withAsciiDigits)
                 .toList();
     }

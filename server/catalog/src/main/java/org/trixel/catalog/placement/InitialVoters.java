@@ -25,7 +25,8 @@ public final class InitialVoters {
         Racks racks = new Racks(federation);
         return federation.sites().stream()
                 .limit(SITES)
-                .flatMap(site -> racks.inTurns(federation.membersAt(site), List.of()).stream().limit(SEATS_PER_SITE))
+                .flatMap(site -> racks.inTurns(federation.membersAt(site), List.of()).stream()
+                        .limit(SEATS_PER_SITE))
                 .toList();
     }
 

@@ -201,13 +201,17 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
         List<Member> here = new ArrayList<>(staying(slot, site));
         while (here.size() > copies) {
             here.remove(Collections.max(
-                    here, Comparator.comparing(isAvailable.negate()::test).thenComparingInt((Member node) -> shares.racks().beside(node, here)).thenComparingDouble(this::excess)));
+                    here,
+                    Comparator.comparing(isAvailable.negate()::test)
+                            .thenComparingInt((Member node) -> shares.racks().beside(node, here))
+                            .thenComparingDouble(this::excess)));
         }
         for (int missing = copies - here.size(); missing > 0; missing--) {
             int lacking = shares.racksLacking(site, here);
             newcomer(site, here, node -> shares.racksLacking(site, plus(here, node)) <= lacking)
                     // A slot that lacks a copy waits for no rack, at any site. It is parted when another rack is able.
-                    .or(() -> newcomer(site, here, _ -> draft.holders(slot).stream().anyMatch(shares::isAbsent)))
+                    .or(() -> newcomer(
+                            site, here, _ -> draft.holders(slot).stream().anyMatch(shares::isAbsent)))
                     .ifPresent(here::add);
         }
         return inOrder(slot, site, here);

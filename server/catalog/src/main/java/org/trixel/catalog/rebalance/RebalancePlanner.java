@@ -115,7 +115,9 @@ public final class RebalancePlanner {
                 .filter(_ -> !shares.awaitsFinalize())
                 .mapToInt(site -> (int) (shares.fewestAt(site) * (1 - holdings.coverage(site)) * TileMap.SLOTS))
                 .sum();
-        int crowded = SlotTableDraft.slots().map(slot -> shares.racksLacking(later.holdersOfSlot(slot))).sum();
+        int crowded = SlotTableDraft.slots()
+                .map(slot -> shares.racksLacking(later.holdersOfSlot(slot)))
+                .sum();
         return Math.max(1, underWay + Ints.max(lacking, unfilled, crowded));
     }
 
@@ -143,7 +145,10 @@ public final class RebalancePlanner {
         });
         TargetShares shares = new TargetShares(map, format);
         CopyRule rule = seats.next(map.federation()).copyRule();
-        return table.elementSet().stream().allMatch(holders -> shares.hasTargetShape(holders) && shares.racksLacking(holders) == 0 && rule.isMet(holders))
+        return table.elementSet().stream()
+                        .allMatch(holders -> shares.hasTargetShape(holders)
+                                && shares.racksLacking(holders) == 0
+                                && rule.isMet(holders))
                 && shares.sites().stream()
                         .noneMatch(site -> isFar(sites.count(site), shares.of(site) * TileMap.SLOTS, SITE_SLACK))
                 && map.federation().active().stream()

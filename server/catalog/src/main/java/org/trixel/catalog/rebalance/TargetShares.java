@@ -126,7 +126,8 @@ final class TargetShares {
                 .collect(Collectors.groupingBy(Member::site))
                 .entrySet()
                 .stream()
-                .mapToInt(site -> racksLacking(site.getKey(), site.getValue())).sum();
+                .mapToInt(site -> racksLacking(site.getKey(), site.getValue()))
+                .sum();
     }
 
     /** Whether there are over three sites, and one that should be whole has yet to get some slots. */

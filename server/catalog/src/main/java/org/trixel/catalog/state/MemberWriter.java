@@ -44,9 +44,8 @@ public final class MemberWriter {
 
     /** @param removed the members whose addresses are free, since their removal is signed */
     public void join(Member newcomer, MemberSettings settings, List<String> removed, Duration timeout) {
-        Command.Join.Builder join = Command.Join.newBuilder()
-                .addAllRemoved(removed)
-                .setMember(MemberRegistry.encode(newcomer, settings));
+        Command.Join.Builder join =
+                Command.Join.newBuilder().addAllRemoved(removed).setMember(MemberRegistry.encode(newcomer, settings));
         Author.Builder author = Author.newBuilder()
                 .setUser(UserNames.AUTHORITY)
                 .setTimeMillis(System.currentTimeMillis())

@@ -75,7 +75,8 @@ final class Growing {
     }
 
     Growing change(Member node, UnaryOperator<MemberSettings> change) {
-        map = map.withFederation(federation().with(node, change.apply(federation().settingsOf(node))));
+        map = map.withFederation(
+                federation().with(node, change.apply(federation().settingsOf(node))));
         return this;
     }
 

@@ -19,14 +19,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.catalog.Samples;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
-import org.trixel.mesh.Trixel;
-import org.trixel.catalog.Samples;import org.trixel.testing.RandomSearch;
+import org.trixel.testing.RandomSearch;
 
 /** A layout has a word for each site, and in it a letter for each node's rack, or a dot for none. */
 class RackPlacementTest {
@@ -112,7 +113,8 @@ class RackPlacementTest {
         healed.change(rack.getFirst(), old -> old.withAbsent(true)).settle();
         assertThat(healed.loads()).containsEntry("a1", 0);
         rack.forEach(node -> healed.change(node, old -> old.withAbsent(true)));
-        assertThat(healed.settle().table()).allMatch(holders -> holders.size() == 6 && holders.stream().allMatch(healed.isAble));
+        assertThat(healed.settle().table())
+                .allMatch(holders -> holders.size() == 6 && holders.stream().allMatch(healed.isAble));
 
         healed.isAble = _ -> true;
         rack.forEach(node -> healed.change(node, old -> old.withAbsent(false)));
@@ -130,7 +132,9 @@ class RackPlacementTest {
 
         shrinking.isAble = node -> !List.of("a2", "b1").contains(node.name());
         shrinking.change(shrinking.federation().member("b1"), old -> old.withAbsent(true));
-        assertThat(shrinking.settle().loads()).as("healing does not wait for it").containsEntry("b1", 0);
+        assertThat(shrinking.settle().loads())
+                .as("healing does not wait for it")
+                .containsEntry("b1", 0);
 
         shrinking.isAble = _ -> true;
         assertThat(shrinking.settle().loads().get("a2")).isEqualTo(TileMap.SLOTS);
@@ -142,7 +146,9 @@ class RackPlacementTest {
         named.map = named.map.withFederation(federation("xxyyzz ..... ....."));
         Member lost = named.federation().member("a1");
         named.change(lost, old -> old.withAbsent(true)).maxArriving = 4;
-        assertThat(named.nextRound().keySet()).isNotEmpty().allMatch(slot -> named.map.holdersOfSlot(slot).contains(lost));
+        assertThat(named.nextRound().keySet())
+                .isNotEmpty()
+                .allMatch(slot -> named.map.holdersOfSlot(slot).contains(lost));
     }
 
     @Test
@@ -157,7 +163,8 @@ class RackPlacementTest {
             assertThat(map.takers(tile, able, Set.of(), 2))
                     .extracting(node -> rackOf(map.federation(), node))
                     .containsExactly(rackOf(map.federation(), left), rackOf(map.federation(), down));
-            able.removeIf(node -> node.equals(left) || !rackOf(map.federation(), node).equals(rackOf(map.federation(), left)));
+            able.removeIf(node ->
+                    node.equals(left) || !rackOf(map.federation(), node).equals(rackOf(map.federation(), left)));
             assertThat(map.takers(tile, able, Set.of(left), 1)).containsExactly(able.getFirst());
         }
     }
@@ -166,7 +173,8 @@ class RackPlacementTest {
     void theFirstVotersComeFromTheRacksInTurn() {
         assertThat(InitialVoters.of(federation("xxxxyyyzz ...... xxxxxxy")))
                 .extracting(Member::name)
-                .containsExactly("a1", "a5", "a8", "a2", "a6", "b1", "b2", "b3", "b4", "b5", "c1", "c7", "c2", "c3", "c4");
+                .containsExactly(
+                        "a1", "a5", "a8", "a2", "a6", "b1", "b2", "b3", "b4", "b5", "c1", "c7", "c2", "c3", "c4");
     }
 
     @Test
@@ -185,8 +193,13 @@ class RackPlacementTest {
                 if (!changing.seats.canBeKeptBy(changing.federation())) {
                     changing.map = before;
                 }
-                changing.nextRound().forEach((slot, next) -> assertThat(isApart(changing, next) || !isApart(changing, changing.map.holdersOfSlot(slot)) || !changing.map.holdersOfSlot(slot).stream().allMatch(keepsSlots(changing.federation())))
-                        .as("%s: slot %d to %s", changing.federation(), slot, next).isTrue());
+                changing.nextRound()
+                        .forEach((slot, next) -> assertThat(isApart(changing, next)
+                                        || !isApart(changing, changing.map.holdersOfSlot(slot))
+                                        || !changing.map.holdersOfSlot(slot).stream()
+                                                .allMatch(keepsSlots(changing.federation())))
+                                .as("%s: slot %d to %s", changing.federation(), slot, next)
+                                .isTrue());
                 assertApart(changing.settle());
                 assertThat(changing.table().flatMap(List::stream)).allMatch(changing.federation()::isActive);
                 assertThat(changing.copiesToMake()).isZero();
@@ -201,7 +214,8 @@ class RackPlacementTest {
         String rack = drawRacks(random, 1).replace(".", "");
         String site = String.valueOf((char) ('a' + random.nextInt(4)));
         switch (random.nextInt(5)) {
-            case 0 -> changing.join(site, 1, 1).change(changing.federation().members().getLast(), old -> old.withRack(rack));
+            case 0 ->
+                changing.join(site, 1, 1).change(changing.federation().members().getLast(), old -> old.withRack(rack));
             case 1 -> changing.change(node, old -> old.withWeight(random.nextDouble(0.2, 4)));
             case 2 -> changing.change(node, old -> old.withRack(rack));
             case 3 -> changing.change(node, old -> old.withAbsent(!old.absent()));
@@ -222,7 +236,9 @@ class RackPlacementTest {
         String letters = layout.replace(" ", "");
         Map<String, String> racks = new HashMap<>();
         IntStream.range(0, letters.length())
-                .forEach(index -> racks.put(plain.members().get(index).name(), letters.substring(index, index + 1).replace(".", "")));
+                .forEach(index -> racks.put(
+                        plain.members().get(index).name(),
+                        letters.substring(index, index + 1).replace(".", "")));
         return plain.withRacks(racks);
     }
 
@@ -239,7 +255,8 @@ class RackPlacementTest {
         Federation federation = state.federation();
         return federation.sites().stream().allMatch(site -> {
             List<String> here = holders.stream()
-                    .filter(node -> node.site().equals(site) && keepsSlots(federation).test(node))
+                    .filter(node ->
+                            node.site().equals(site) && keepsSlots(federation).test(node))
                     .map(node -> rackOf(federation, node))
                     .toList();
             long racks = federation.membersAt(site).stream()

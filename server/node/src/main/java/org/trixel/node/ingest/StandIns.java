@@ -92,9 +92,9 @@ final class StandIns {
             Optional<Member> next = candidates.stream()
                     .filter(node -> !all.contains(node))
                     .min(Comparator.comparingLong((Member node) -> all.stream()
-                            .filter(other -> other.site().equals(node.site()))
-                            .count())
-.thenComparing(node -> !catalog.tileMap().isWellPlaced(node, leaf, all)));
+                                    .filter(other -> other.site().equals(node.site()))
+                                    .count())
+                            .thenComparing(node -> !catalog.tileMap().isWellPlaced(node, leaf, all)));
             if (next.isEmpty()) {
                 return Set.of();
             }

@@ -66,7 +66,8 @@ public final class RackLosses {
         for (Machine machine : cluster.members()) {
             Member node = machine.member();
             while (federation().settingsOf(node).rack().isEmpty()) {
-                requests.make("rack", node, client -> client.members().setRack(List.of(node.name()), rackOf(node, racks)));
+                requests.make(
+                        "rack", node, client -> client.members().setRack(List.of(node.name()), rackOf(node, racks)));
                 InterruptibleWaits.sleep(Duration.ofMillis(200));
                 world.count("rack named late");
             }

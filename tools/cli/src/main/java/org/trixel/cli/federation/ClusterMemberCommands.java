@@ -55,7 +55,8 @@ final class ClusterMemberCommands {
             }
             List<LocalNode> added;
             try (var _ = new ProgressLine(terminal(), "Starting " + HumanFormat.count(count, "node"))) {
-                added = LocalCluster.open(dir).addNodes(Collections.nCopies(count, site), new MemberSettings(weight, false).withRack(rack));
+                added = LocalCluster.open(dir)
+                        .addNodes(Collections.nCopies(count, site), new MemberSettings(weight, false).withRack(rack));
             }
             terminal()
                     .answer(

@@ -99,6 +99,6 @@ public final class ClusterOptions {
                 heap.orElse(base.heap()),
                 sweepAfter.map(Duration::toMillis).orElse(base.sweepAfterMillis()),
                 processors.orElse(base.processors()),
- racks.orElse(base.racks()));
+                racks.orElse(base.racks()));
     }
 }

@@ -30,7 +30,9 @@ import picocli.CommandLine.Parameters;
         name = "configure",
         description = "Writes the configurations and certificates of a federation on real machines.")
 public final class ConfigureCommand extends AnsweringCommand {
-    @Parameters(paramLabel = "HOSTS", description = "A file with a line for each node: its site, its host, and perhaps rack=NAME.")
+    @Parameters(
+            paramLabel = "HOSTS",
+            description = "A file with a line for each node: its site, its host, and perhaps rack=NAME.")
     Path hosts;
 
     @Option(
@@ -73,12 +75,7 @@ public final class ConfigureCommand extends AnsweringCommand {
     public void run() {
         Federation federation = HostsFile.federation(readHosts(), port, new Tiling(tileLevel, bucket.toMillis()));
         List<Member> members = federation.members();
-        new Deployment(
-                        federation,
-                        data,
-                        retention.applyTo(RetentionPolicy.DEFAULT),
-                        allowSmall)
-                .writeTo(output);
+        new Deployment(federation, data, retention.applyTo(RetentionPolicy.DEFAULT), allowSmall).writeTo(output);
         terminal().answer(Map.of("nodes", members), () ->
                 """
                 Wrote a folder for each of %s to %s. Copy each to its host, and run there:

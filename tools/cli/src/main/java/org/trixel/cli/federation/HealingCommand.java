@@ -47,12 +47,23 @@ public final class HealingCommand extends ClientCommand {
     boolean resetsRepairMbit;
 
     /** @param repairMbit null while each node goes by its configuration */
-    record Report(boolean enabled, String replaceAfter, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double repairMbit) {
+    record Report(
+            boolean enabled,
+            String replaceAfter,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Double repairMbit) {
         String describe() {
             return HumanFormat.table(List.of(
                     List.of("healing", enabled ? "on" : "off"),
                     List.of("makes up for a node", "that has been down for " + replaceAfter),
- List.of("repairs between sites", repairMbit == null ? "as in each node.yaml" : BigDecimal.valueOf(repairMbit).stripTrailingZeros().toPlainString() + " Mbit/s at most")));
+                    List.of(
+                            "repairs between sites",
+                            repairMbit == null
+                                    ? "as in each node.yaml"
+                                    : BigDecimal.valueOf(repairMbit)
+                                                    .stripTrailingZeros()
+                                                    .toPlainString() + " Mbit/s at most")));
         }
     }
 
@@ -62,7 +73,8 @@ public final class HealingCommand extends ClientCommand {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Give --on or --off, not both.");
         }
         if (repairMbit.isPresent() && (resetsRepairMbit || !(repairMbit.get() > 0))) {
-            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Give either --repair-mbit, above 0, or --reset-repair-mbit.");
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Give either --repair-mbit, above 0, or --reset-repair-mbit.");
         }
         HealingSettings.Builder change = HealingSettings.newBuilder();
         if (repairMbit.isPresent() || resetsRepairMbit) {
@@ -74,7 +86,10 @@ public final class HealingCommand extends ClientCommand {
         replaceAfter.map(Duration::toMillis).ifPresent(change::setReplaceAfterMillis);
         HealingSettings settings =
                 request("Asking the catalog", (client, _) -> client.members().healing(change.build()));
-        Report report = new Report(settings.getEnabled(), Durations.format(settings.getReplaceAfterMillis()), settings.getRepairMbit() > 0 ? settings.getRepairMbit() : null);
+        Report report = new Report(
+                settings.getEnabled(),
+                Durations.format(settings.getReplaceAfterMillis()),
+                settings.getRepairMbit() > 0 ? settings.getRepairMbit() : null);
         terminal().answer(report, report::describe);
     }
 }

@@ -77,7 +77,11 @@ public final class MemberCommand {
         @Override
         public void run() {
             Member node = Deployment.join(
-                    folder, site, host, port.map(OptionalInt::of).orElseGet(OptionalInt::empty), new MemberSettings(weight, false).withRack(rack));
+                    folder,
+                    site,
+                    host,
+                    port.map(OptionalInt::of).orElseGet(OptionalInt::empty),
+                    new MemberSettings(weight, false).withRack(rack));
             terminal().answer(Map.of("nodes", List.of(node)), () ->
                     """
                     Wrote %s. Copy it to %s, and run there:
@@ -117,7 +121,8 @@ public final class MemberCommand {
         public void run() {
             answer(
                     request("Setting the rack", (client, _) -> client.members().setRack(names, rack)),
-                    "%s. 'trixel status' shows how far rebalancing has come.".formatted(rack.isEmpty() ? "no rack" : "rack " + rack));
+                    "%s. 'trixel status' shows how far rebalancing has come."
+                            .formatted(rack.isEmpty() ? "no rack" : "rack " + rack));
         }
     }
 

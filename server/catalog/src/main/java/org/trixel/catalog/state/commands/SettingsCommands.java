@@ -59,7 +59,11 @@ final class SettingsCommands {
         double mbit = change.getRepairMbit();
         if (mbit != 0 && !(mbit >= MIN_REPAIR_MBIT && mbit <= MAX_REPAIR_MBIT)) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "--repair-mbit must be from %s to %d, not %s.", MIN_REPAIR_MBIT, MAX_REPAIR_MBIT, mbit);
+                    ErrorCode.BAD_ARGUMENT,
+                    "--repair-mbit must be from %s to %d, not %s.",
+                    MIN_REPAIR_MBIT,
+                    MAX_REPAIR_MBIT,
+                    mbit);
         }
         HealingSettings.Builder settings = transition.head().getHealingBuilder();
         checkNotLate("healing", change.getLogIndex(), settings.getLogIndex());
