@@ -36,6 +36,14 @@ public record Racks(Federation federation) {
         return (int) others.stream().filter(other -> rackOf(other).equals(rack)).count();
     }
 
+    /** The members of a node's rack, itself among them. */
+    public List<Member> inRackOf(Member node) {
+        Object rack = rackOf(node);
+        return federation.membersAt(node.site()).stream()
+                .filter(other -> rackOf(other).equals(rack))
+                .toList();
+    }
+
     /** The candidates in the order in which to add them: next, the first of those whose rack has the fewest so far. */
     public List<Member> inTurns(List<Member> candidates, Collection<Member> present) {
         record Turn(Member node, int number) {}

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
@@ -162,11 +163,18 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
                 .toList();
     }
 
-    /** Whether a slot's holders would stand in too few racks if one were replaced, and in fewer than now. */
-    boolean wouldCrowd(int slot, Member giver, Member taker) {
-        if (!shares.sharesRacks(giver.site())) {
-            return false;
+    /** The slots that a node may pass to another of its site, without leaving them in too few racks. */
+    IntStream slotsToPass(Member giver, Member taker) {
+        String site = giver.site();
+        if (!shares.sharesRacks(site) || shares.racks().beside(giver, List.of(taker)) > 0) {
+            return draft.slotsOfButNot(giver, List.of(taker));
         }
+        return shares.hasRackForEachCopy(site)
+                ? draft.slotsOfButNot(giver, shares.racks().inRackOf(taker))
+                : draft.slotsOfButNot(giver, List.of(taker)).filter(slot -> !wouldCrowd(slot, giver, taker));
+    }
+
+    private boolean wouldCrowd(int slot, Member giver, Member taker) {
         List<Member> here = draft.holdersAt(slot, giver.site());
         return shares.racksLacking(giver.site(), plus(RebalanceRound.absentFrom(List.of(giver), here), taker))
                 > shares.racksLacking(giver.site(), here);

@@ -331,7 +331,7 @@ public final class RebalancePlanner {
                         draft.load(giver), chooser.target(giver), draft.load(taker), chooser.target(taker), NODE_SLACK))
                 .toList();
         for (Member giver : fullestFirst(givers)) {
-            IntStream slots = draft.slotsOfButNot(giver, taker).filter(slot -> !chooser.wouldCrowd(slot, giver, taker));
+            IntStream slots = chooser.slotsToPass(giver, taker);
             IntToDoubleFunction crowding = slot -> {
                 List<Member> otherHolders =
                         RebalanceRound.absentFrom(List.of(giver), draft.holdersAt(slot, giver.site()));

@@ -112,6 +112,10 @@ final class TargetShares {
         return rackCounts.getOrDefault(site, 0) < nodesAt(site).size();
     }
 
+    boolean hasRackForEachCopy(String site) {
+        return rackCounts.getOrDefault(site, 0) >= copiesAt(site);
+    }
+
     /** In how many more racks a slot's holders at a site could stand than they do. */
     int racksLacking(String site, List<Member> here) {
         return sharesRacks(site)

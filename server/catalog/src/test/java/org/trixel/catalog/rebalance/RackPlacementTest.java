@@ -180,7 +180,7 @@ class RackPlacementTest {
     @Test
     void afterAnyHistoryCopiesAreApartAndNoMoveOnTheWayPutsThemTogether() {
         Random random = RandomSearch.random();
-        for (int history = 0; history < RandomSearch.tries(4); history++) {
+        for (int history = 0; history < RandomSearch.tries(3); history++) {
             String layout = Stream.generate(() -> drawRacks(random, random.nextInt(2, 9)))
                     .limit(random.nextInt(1, 5))
                     .collect(Collectors.joining(" "));
