@@ -251,7 +251,7 @@ class SimulationTest {
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void copiesStayInDifferentRacksWhateverFails() {
         List<Outcome> outcomes =
-                new Schedules(folder, jvm, RackLosses.class).play(seeds(System.getProperty("seeds", "1-6")), JVMS);
+                new Schedules(folder, jvm, RackLosses.class).play(seeds(System.getProperty("seeds", "1-3")), JVMS);
 
         assertThat(outcomes)
                 .allSatisfy(outcome -> assertThat(outcome.failure())

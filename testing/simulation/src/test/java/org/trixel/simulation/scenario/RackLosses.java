@@ -2,6 +2,7 @@ package org.trixel.simulation.scenario;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.TileMap;
@@ -39,11 +40,14 @@ public final class RackLosses {
     }
 
     static void main(String[] arguments) {
+        Iterator<String> seeds = List.of(arguments).listIterator(2);
         Player.playEach(arguments, director -> {
+            // By the seed, so that any three schedules in a row have each kind.
+            long kind = Long.parseLong(seeds.next()) % 3;
             Dice dice = director.world().dice();
             int racks = dice.pick(List.of(2, 3));
-            boolean namesLate = dice.chance(0.3);
-            boolean heals = !namesLate && dice.chance(0.4);
+            boolean namesLate = kind == 0;
+            boolean heals = kind == 2;
             Cluster cluster = new Cluster(
                     director,
                     Path.of(arguments[0]),
