@@ -215,14 +215,23 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
                             .thenComparingDouble(this::excess)));
         }
         for (int missing = copies - here.size(); missing > 0; missing--) {
-            int lacking = shares.racksLacking(site, here);
-            newcomer(site, here, node -> shares.racksLacking(site, plus(here, node)) <= lacking)
-                    // A slot that lacks a copy waits for no rack, at any site. It is parted when another rack is able.
-                    .or(() -> newcomer(
-                            site, here, _ -> draft.holders(slot).stream().anyMatch(shares::isAbsent)))
+            boolean hasEveryRack = shares.standInEveryRack(site, here);
+            newcomer(site, here, node -> hasEveryRack || shares.racks().beside(node, here) == 0)
+                    .or(() -> newcomer(site, here, node -> mayShareRack(slot, site, plus(here, node))))
                     .ifPresent(here::add);
         }
         return inOrder(slot, site, here);
+    }
+
+    /**
+     * A slot waits for no rack if it lacks a copy, at any site, or if it would be no worse off than now. It is parted when
+     * another rack is able. A draining node is never marked as absent, however long it is down.
+     */
+    private boolean mayShareRack(int slot, String site, List<Member> next) {
+        return draft.holders(slot).stream()
+                        .anyMatch(holder ->
+                                shares.isAbsent(holder) || (shares.of(holder) == 0 && !isAvailable.test(holder)))
+                || shares.racksLacking(site, next) <= shares.racksLacking(site, draft.holdersAt(slot, site));
     }
 
     private Optional<Member> newcomer(String site, List<Member> here, Predicate<Member> isFit) {

@@ -116,6 +116,10 @@ final class TargetShares {
         return rackCounts.getOrDefault(site, 0) >= copiesAt(site);
     }
 
+    boolean standInEveryRack(String site, List<Member> here) {
+        return racks.count(here) >= rackCounts.getOrDefault(site, 0);
+    }
+
     /** In how many more racks a slot's holders at a site could stand than they do. */
     int racksLacking(String site, List<Member> here) {
         return sharesRacks(site)

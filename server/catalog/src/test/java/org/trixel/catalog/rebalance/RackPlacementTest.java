@@ -140,6 +140,37 @@ class RackPlacementTest {
         assertThat(shrinking.settle().loads().get("a2")).isEqualTo(TileMap.SLOTS);
     }
 
+    /** Nothing marks a draining node as absent. */
+    @Test
+    void theDrainOfADeadNodeWaitsForNoRack() {
+        Growing shrinking = new Growing(federation("xxyyyy xyxyx xyxyx"));
+        shrinking.isAble = node -> !List.of("a1", "a2").contains(node.name());
+        shrinking.change(shrinking.federation().member("a1"), old -> old.withDraining(true));
+        assertThat(shrinking.settle().table())
+                .noneMatch(holders -> holders.contains(shrinking.federation().member("a1")));
+    }
+
+    @Test
+    void aDrainDoesNotWaitToPartCopiesThatShareARackAlready() {
+        Growing shrinking = new Growing(federation("xxxxxx xyxyx xyxyx"));
+        // A new node without a rack is due a whole copy, and so is soon full.
+        shrinking.join("a", 1, 1).isAble = node -> !node.name().equals("a7");
+        shrinking.change(shrinking.federation().member("a1"), old -> old.withDraining(true));
+        assertThat(shrinking.settle().table())
+                .noneMatch(holders -> holders.contains(shrinking.federation().member("a1")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"xxxxyy", "xxxyyy", "xxxxxyyy"})
+    void aDrainAtALoneSiteOfTwoRacksNeverPutsAllCopiesInOne(String layout) {
+        Growing shrinking = new Growing(federation(layout));
+        shrinking.change(shrinking.federation().members().getLast(), old -> old.withDraining(true));
+        for (var moves = shrinking.nextRound(); !moves.isEmpty(); moves = shrinking.nextRound()) {
+            assertThat(moves.values()).allMatch(next -> isApart(shrinking, next));
+            shrinking.map = shrinking.map.withHolders(moves);
+        }
+    }
+
     @Test
     void lostCopiesAreRestoredBeforeOthersAreParted() {
         Growing named = new Growing(6, 5, 5);
