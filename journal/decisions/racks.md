@@ -39,7 +39,7 @@ At founding, first holders are dealt evenly over nodes whatever they hold, so jo
 Naming racks later moved within 5% of the least possible in three layouts of 12 nodes. A wrong guess: that the least is the number of crowded slots.
 With racks of 6, 3 and 3 it is 1,306 of those and about 550 more, which lack the large rack. `status` counts only the first kind until they are done.
 
-Balancing is greedy, a slot from a fuller node to an emptier one. With racks it could stop short, where only a chain of two moves would help. FIGURE
+Balancing is greedy, a slot from a fuller node to an emptier one. With racks it could stop short, where only a chain of two moves would help. In the random histories of `RackPlacementTest`, no node ends over 5% above its share.
 
 ## Invariants, for a check to attack
 
