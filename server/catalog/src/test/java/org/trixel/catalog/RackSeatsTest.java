@@ -19,7 +19,10 @@ class RackSeatsTest {
             List<Member> voters = catalog.view().voters();
             catalog.members().updateMembers(voters, old -> old.withRack("first"), TIMEOUT);
 
-            await("the sixth node has a seat", () -> nodes.voters("a6").contains("a6") && nodes.voters("a6").size() == 5);
+            await(
+                    "the sixth node has a seat",
+                    () -> nodes.voters("a6").contains("a6")
+                            && nodes.voters("a6").size() == 5);
             assertThat(nodes.ingest("a6", 0)).isPositive();
         }
     }
