@@ -80,7 +80,8 @@ class RandomDiskFaultsTest {
         }
 
         private void step() throws IOException {
-            List<Integer> some = random.ints(1 + random.nextInt(12), 0, KEYS).boxed().toList();
+            List<Integer> some =
+                    random.ints(1 + random.nextInt(12), 0, KEYS).boxed().toList();
             switch (random.nextInt(10)) {
                 case 0, 1, 2 -> put(some);
                 case 3 -> {

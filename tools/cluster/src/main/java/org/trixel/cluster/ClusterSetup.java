@@ -76,7 +76,8 @@ final class ClusterSetup {
                             allowSmall,
                             HttpSettings.onPort(httpPort))
                     .write(folder.configFile(name));
-            nodes.add(listing(folder, spec, member, federation.settingsOf(member)).withHttpPort(httpPort));
+            nodes.add(
+                    listing(folder, spec, member, federation.settingsOf(member)).withHttpPort(httpPort));
         }
         // The nodes may be started by other means than ClusterProcesses, as in the training run.
         folder.bootstrapPermit(federation).grant();
@@ -125,7 +126,8 @@ final class ClusterSetup {
                 folder,
                 new ClusterFolder.Settings(
                         settings.spec(), settings.federation().with(newcomer, MemberSettings.DEFAULT)),
-                clusterState.plus(listing(folder, settings.spec(), newcomer, memberSettings).withHttpPort(httpPort)));
+                clusterState.plus(listing(folder, settings.spec(), newcomer, memberSettings)
+                        .withHttpPort(httpPort)));
         return newcomer.name();
     }
 

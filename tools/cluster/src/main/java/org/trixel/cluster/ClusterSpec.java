@@ -92,15 +92,18 @@ public record ClusterSpec(
     }
 
     public ClusterSpec withTiling(Tiling other) {
-        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors, disks, racks);
+        return new ClusterSpec(
+                sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors, disks, racks);
     }
 
     public ClusterSpec withWan(WanSpec other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors, disks, racks);
+        return new ClusterSpec(
+                sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors, disks, racks);
     }
 
     public ClusterSpec withHeap(String other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis, processors, disks, racks);
+        return new ClusterSpec(
+                sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis, processors, disks, racks);
     }
 
     public ClusterSpec withProcessors(int other) {
@@ -108,7 +111,8 @@ public record ClusterSpec(
     }
 
     public ClusterSpec withRacks(int other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, processors, disks, other);
+        return new ClusterSpec(
+                sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, processors, disks, other);
     }
 
     /** Names the nodes, and takes two ports for each. */
