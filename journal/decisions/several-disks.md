@@ -14,7 +14,7 @@ With RAID 6 it cost a fifth more disks. [The manual](../../docs/operations/disks
 | `DiskRecovery` | Replays a disk's segments into the index, at a start and when it returns. |
 | `DiskLeveller` | Evens the disks out after a change, and empties `dir`. |
 
-A disk has `label`, and `segments-ID/` with its segments, `probe` and a copy of `origin`. Records are as before. The index gains one key for each segment on a listed disk: how much of it has been indexed.
+A disk has `label`, and `segments-ID/` with its segments, `probe` and a copy of `origin`. Records are as before. The index gains two keys for each segment on a listed disk: whose it is, and how much of it has been indexed.
 A node without `disks` writes none of these, starts no thread for them, and makes its calls on the caller's thread as before. The catalog's log has nothing new.
 
 ## Invariants to attack
@@ -24,7 +24,7 @@ A node without `disks` writes none of these, starts no thread for them, and make
 | 1 | A put returns only once each piece is synced on a disk that was in use, and indexed. One disk's failure does not fail it. | The failed share is dealt again. | `FailedDiskCallsTest` |
 | 2 | No receipt or proof counts for a piece of a lost disk, once the node has registered again. Until then it is not ready, so no witness counts it. | In order: the pieces go, repair is told, `Catalog.lapseReceipts`. Every statement is signed *before* its pieces are written or checked. | `LostDisks` |
 | 3 | Nothing is written at a path without its label, unless the path is new or has `new-disk`. | All writes go into `segments-ID/`, which is made only with the label. So it holds before anybody has noticed. | `anUnmountedDisk…`, `test_several_disks.py` |
-| 4 | No two disks have a segment of one number. | One sequence, reserved 1,000 at a time in the roster. If that is lost or old, 1,000 are skipped. A disk that clashes all the same is refused. | `aDiskThatWasAway…`, `aNodeCanGoBack…` |
+| 4 | No two disks have a segment of one number. | One sequence, reserved 1,000 at a time in the roster. If that is lost or old, 1,000 are skipped. A disk that clashes all the same is refused, even while the other is away. | `aDiskThatWasAway…`, `aNodeCanGoBack…` |
 | 5 | Of two records of a key, the later has the higher segment or offset, and wins any recovery. | Current segments are closed if they are older than a record of the key, after a failed write, and when a disk comes or goes. | `theLaterOfTwoRecords…`, `aWriteThatHangs…` |
 | 6 | A segment is deleted only if the index has seen all of it that was acknowledged, and points to none of it. | It becomes known in the step that indexes it. Losing a disk changes neither the disk nor the index. A reload of the index first makes all segments unknown. | `anIndexThat…` (two), `nothingIsLost…` |
 | 7 | A disk that hangs holds up another thread only until the verdict, and a late call harms nothing. | Callers wait for `DiskThreads`. Reads fill private arrays. It returns only after its last call has. | `aReadThatHangs…`, `aDiskThatHangs…` |
@@ -58,3 +58,30 @@ A second: the first draft announced a loss once. But a write may wait 10 s for o
 - One unreadable sector in what a recovery must read keeps the whole disk out.
 - A loss makes repair survey every batch, and the scrub still reads one piece at a time.
 - Read-ahead is 6 MiB for each lane of a scan, whatever the number of disks. A read that is not mapped and cached costs a hand-off and a copy. Neither has been timed on real disks.
+
+## An independent check
+
+It read the store, every place that signs a receipt or proof, and the sweep. Each fault has a test in `StrangeDisksTest` that failed before its fix.
+
+| invariant | fault | fix |
+|---|---|---|
+| 2, 4, 6 | A wiped node numbers its segments from 1 again. A disk from before the wipe was refused only if the clashing disk was in use. If that was away, the index took the old segments for its own, and **pieces counted that were gone**. One way there: replace `dir`, start before the disks are mounted, then mount them. | The index notes each segment's disk. A recovery claims all its numbers first, or none. |
+| 4 | If both disks were there at a start, the first to be read won, and the one with the node's pieces was refused. | The same. |
+| 3 | A path entered the roster only once it had a label. If a new disk gave errors and was unmounted, its **mount point was labelled and filled**. | It enters after the first try, however that ends. So a folder that could not be written at first needs `new-disk`. |
+| 9 | With `dir` lost and a disk late, the node starts without pieces and may join any federation. The probe then overwrote the disk's `origin`, so the sweep would have taken **another federation's pieces**. | The probe refuses a disk with segments and another origin. |
+
+Nothing more was found by:
+
+- `RandomDiskFaultsTest`, 40 histories of 60 steps: puts, removals, rewrites, disks that go, return and change places, and an index that is lost or put back.
+- Reading for stale receipts and proofs. Each is signed before its pieces are looked at, and repair hears of a loss before the new start is counted.
+- Comparing the path without `disks` with the one before. The scan of 0.3.0 passes over the new keys of the index.
+
+Left as they are, from reading alone:
+
+- Invariant 5 does not hold for a key that is removed and put again: the new record may get a lower segment, and lose a rebuild of the index. Both have the same cells.
+- A piece goes from disk A to B by repair, B fails for good, and A returns. Its record on A is dead and is reclaimed, and the piece is copied again. It never counts wrongly.
+- If `dir` is new and no listed path shows a label, every path is taken for a new disk, bare mount points too.
+- A call that the kernel cannot interrupt keeps the process, its ports and its locks. Replacing that disk then takes a reboot.
+- A page fault in a mapped copy holds up the JVM's next safepoint. So in the race that is named above, a hung disk stops the whole node.
+
+Not run: real disks or mounts, a running 0.3.0 on such a folder, and the end-to-end tests after these fixes.

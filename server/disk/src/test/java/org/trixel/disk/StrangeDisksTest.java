@@ -105,7 +105,8 @@ class StrangeDisksTest {
             put(store, 0, PIECES);
         }
         Path copy = segmentsOn(shelf.disk(0)).getFirst().resolveSibling("origin");
-        DiskShelf.delete(shelf.origin().getParent());
+        DiskShelf.delete(shelf.home());
+        Files.delete(shelf.origin());
         shelf.hang(0, "read");
         try (PieceStore store = shelf.open(1)) {
             // So the catalog is told that the node has no pieces, and may claim it for any federation.
