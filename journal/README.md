@@ -167,6 +167,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 Benchmarks and checks as they were run, with the failed ones.
 
 - [A thousand machines](measurements/a-thousand-machines.md)
+- [Against release 0.3.0, on one machine](measurements/against-0.3.0.md)
 - [Whole analyses against xarray](measurements/analyses.md)
 - [An audit of the shipped readings, and some leads on files](measurements/audit-of-shipped-readings.md)
 - [The catalog at 3 million ingests](measurements/catalog-size.md)
@@ -175,6 +176,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
 - [Performance up to `517434b7`: every series that the documents held](measurements/earlier-performance.md)
 - [The new job path on 180 machines](measurements/faults-on-180.md)
+- [The figures of release 0.3.0](measurements/figures-of-0.3.0.md)
 - [The fourteen shapes of job, after their second round](measurements/fourteen-shapes.md)
 - [The gallery, and the tutorial as a new user](measurements/gallery.md)
 - [How fast a grid is ingested](measurements/ingest-speed.md)

@@ -91,3 +91,8 @@ Coverage that the earlier checks missed is back:
 **To look for more,** make `StragglerDetector.isInTail` and `OutstandingRequests.mayHedge` return true in a scratch build, or have `OwnFitness` find one node slow, and run the tests that count something.
 After the fixes, 58 cases passed once each with every hedge fired and half the nodes' scans 300 ms late. For 25 of them, verdicts also came and went every 3 s.
 No node was found slow by itself in any other run, under a load of 15 to 90 on 32 cores. `hostile/`, the tests of disks and routes, and the part `timed` were not tried.
+
+## A lease that ran out
+
+`test_only_whole_parts_with_distinct_steps_commit_and_any_node_can_finish` failed once while the host took a third of the machine's time. Its federation sweeps after 8 s, and its bare client renewed nothing during two commands and a failover.
+The nodes rightly aborted the ingest. It now keeps one lane open meanwhile, which renews the lease. Its assertions and settings are the same.

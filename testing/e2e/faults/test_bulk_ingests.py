@@ -102,16 +102,18 @@ def test_only_whole_parts_with_distinct_steps_commit_and_any_node_can_finish(mir
         def commit(node, chosen):
             return node.clients.CommitParts.future(parts_request(node, dataset, bulk, chosen), PATIENCE_SECONDS)
 
-        assert commit(bare, [*parts, unknown]).result().lacking == [unknown]
-        assert error_code(commit(bare, [*parts, overlapping]).exception()) == "BAD_ARGUMENT"
-        version = cluster.status()["version"]
+        # An open lane renews the lease. The two commands below may take longer than it lasts.
+        with Stream.in_turn(other, dataset, bulk_ingest=bulk):
+            assert commit(bare, [*parts, unknown]).result().lacking == [unknown]
+            assert error_code(commit(bare, [*parts, overlapping]).exception()) == "BAD_ARGUMENT"
+            version = cluster.status()["version"]
 
-        lost = commit(bare, parts)
-        time.sleep(random.uniform(0, 0.3))
-        cluster.kill(first)
-        lost.cancel()
-        assert mirror.run(job_of("bare"))["cells_scanned"] in (0, 4 * 24_000)
-        assert commit(other, parts).result().committed.version == version + 1
+            lost = commit(bare, parts)
+            time.sleep(random.uniform(0, 0.3))
+            cluster.kill(first)
+            lost.cancel()
+            assert mirror.run(job_of("bare"))["cells_scanned"] in (0, 4 * 24_000)
+            assert commit(other, parts).result().committed.version == version + 1
         assert other.clients.AbortParts(parts_request(other, dataset, bulk, [])).committed.version == version + 1
     assert mirror.run(job_of("bare"))["cells_scanned"] == 4 * 24_000
     cluster.start(first)
