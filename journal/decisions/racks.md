@@ -78,6 +78,7 @@ Nothing more was found by:
 
 - The planner before racks against this one, on 60 random federations without racks: 1 to 5 sites, formats 7 to 9, five changes each, an eighth of the nodes down. First tables, first voters and two rounds of moves after each change were identical.
 - 88 random layouts with racks, in which nodes went down, became absent or were drained, up or down. Rounds ended, no move broke the copy rule, and no more slots kept a dead holder than without racks. With all nodes back, all copies were apart.
+- Two node processes: `configure` with a rack, `member join --rack`, `member rack` and `healing --repair-mbit`. The rate itself was not measured.
 - Reading for mixed releases. The first table and voters are always computed from the founders' racks, and the log's new fields are behind format 9.
 
 Left as they are, from reading alone:

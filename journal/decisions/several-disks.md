@@ -73,6 +73,7 @@ It read the store, every place that signs a receipt or proof, and the sweep. Eac
 Nothing more was found by:
 
 - `RandomDiskFaultsTest`, 40 histories of 60 steps: puts, removals, rewrites, disks that go, return and change places, and an index that is lost or put back.
+- Two node processes with two disks each, of which one was moved away and back. The node copied its 63 pieces again, wrote nothing at the mount point, and gave the same answer.
 - Reading for stale receipts and proofs. Each is signed before its pieces are looked at, and repair hears of a loss before the new start is counted.
 - Comparing the path without `disks` with the one before. The scan of 0.3.0 passes over the new keys of the index.
 

@@ -65,15 +65,13 @@ class StrangeDisksTest {
         }
         Files.move(shelf.away(0), shelf.disk(1));
         // The old disk is the first to be read.
-        shelf.hang(0, "read");
+        failFirstDisk();
         try (PieceStore store = shelf.open(2)) {
-            shelf.thaw();
-            await(() -> !store.disks().getFirst().fault().contains("hangs"));
+            shelf.fault = (_, _) -> {};
+            await(() -> !store.disks().getFirst().fault().contains("errors"));
 
             assertThat(store.disks()).extracting(DiskReport::state).containsExactly(OK, FAILED);
             assertHolds(store, PIECES, 2 * PIECES);
-        } finally {
-            shelf.thaw();
         }
     }
 
@@ -107,11 +105,11 @@ class StrangeDisksTest {
         Path copy = segmentsOn(shelf.disk(0)).getFirst().resolveSibling("origin");
         DiskShelf.delete(shelf.home());
         Files.delete(shelf.origin());
-        shelf.hang(0, "read");
+        failFirstDisk();
         try (PieceStore store = shelf.open(1)) {
             // So the catalog is told that the node has no pieces, and may claim it for any federation.
             assertThat(store.ingests()).isEmpty();
-            shelf.thaw();
+            shelf.fault = (_, _) -> {};
             awaitState(store, 0, OK);
             Files.move(
                     Files.writeString(folder.resolve("claim"), "second"),
@@ -122,9 +120,15 @@ class StrangeDisksTest {
             assertThat(copy).hasContent("first");
             awaitState(store, 0, FAILED);
             assertThat(store.disks().getFirst().fault()).contains("another federation");
-        } finally {
-            shelf.thaw();
         }
+    }
+
+    private void failFirstDisk() {
+        shelf.fault = (disk, _) -> {
+            if (disk.equals(shelf.disk(0))) {
+                throw new IOException("Input/output error");
+            }
+        };
     }
 
     /** Leaves it at {@code away(0)}. */
