@@ -264,11 +264,6 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
-    public void lapseReceipts() {
-        membership.lapseReceipts();
-    }
-
-    @Override
     public String disk() {
         return node.identity().seat().disk();
     }

@@ -17,7 +17,6 @@ import org.trixel.catalog.migration.FolderMigration;
 import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
-import org.trixel.disk.ListedDisks;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Authenticator;
 import org.trixel.node.auth.Permissions;
@@ -95,9 +94,7 @@ public final class Node implements AutoCloseable {
         BallastFiles ballast = own(new BallastFiles(dir));
         RpcRoutes routes = new RpcRoutes();
 
-        Path origin = dir.resolve("origin");
-        DiskPieceStore store =
-                own(DiskPieceStore.open(dir.resolve("pieces"), new ListedDisks(self.name(), config.disks(), origin)));
+        DiskPieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
         DiskWatchdog watchdog = own(new DiskWatchdog(dir, store.calls(), store::retryFailedReload).start());
         Revocations revocations = Revocations.beside(config.credentials());
         Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials(), revocations));
@@ -108,7 +105,7 @@ public final class Node implements AutoCloseable {
                 self,
                 dir.resolve(CATALOG_FOLDER),
                 permit,
-                new HeldPieces(store.ingests().findAny().isPresent(), origin),
+                new HeldPieces(store.ingests().findAny().isPresent(), dir.resolve("origin")),
                 config.credentials(),
                 revocations,
                 config.listen(),
@@ -117,7 +114,6 @@ public final class Node implements AutoCloseable {
                 () -> watchdog.fault().isPresent(),
                 stopped::completeExceptionally));
         network.follow(catalog.view());
-        network.followRepairRate(() -> catalog.members().healing().getRepairMbit());
         network.shutOut(revocations::contains);
         WanScheduler wanScheduler = own(new WanScheduler(catalog.view()::federation, self, dialer));
         network.use(wanScheduler);

@@ -22,7 +22,6 @@ import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.FederationStatus;
@@ -89,7 +88,7 @@ public final class GrowthBenchmark {
                 first = awaitRest();
                 InterruptibleWaits.sleep(warmUp.plus(quiet));
                 began = Instant.now();
-                cluster.addNodes(newcomers, MemberSettings.DEFAULT);
+                cluster.addNodes(newcomers, 1);
                 last = awaitRest();
                 ended = Instant.now();
                 InterruptibleWaits.sleep(quiet);

@@ -40,7 +40,6 @@ final class SimulatedCatalog extends LoggedCatalog {
     private final CatalogReplica replica;
     private final List<Runnable> listeners = new ArrayList<>();
     private boolean ready;
-    private boolean isLapseDue;
 
     SimulatedCatalog(Machine machine, Host host, CatalogLog log, KeyValueStore store, Federation federation) {
         super(host::start);
@@ -86,13 +85,9 @@ final class SimulatedCatalog extends LoggedCatalog {
      */
     private void register() {
         if (view().federation().find(machine.member().name()).isEmpty()) {
-            members().join(machine.member(), machine.joinsWith(), List.of(), FOR_EVER);
+            members().join(machine.member(), 1, FOR_EVER);
         }
         while (!view().federation().hasLeft(machine.member())) {
-            if (isLapseDue) {
-                isLapseDue = false;
-                machine.countStart();
-            }
             Registration start = machine.registration();
             if (!replica.isRegistered(start)) {
                 write(Command.newBuilder().setRegister(start).build(), FOR_EVER);
@@ -103,7 +98,7 @@ final class SimulatedCatalog extends LoggedCatalog {
             }
             while (ready) {
                 InterruptibleWaits.sleep(POLL_INTERVAL);
-                ready = !isLapseDue && replica.isRegistered(start);
+                ready = replica.isRegistered(start);
             }
         }
     }
@@ -138,12 +133,7 @@ final class SimulatedCatalog extends LoggedCatalog {
 
     @Override
     public boolean isReady() {
-        return ready && !isLapseDue;
-    }
-
-    @Override
-    public void lapseReceipts() {
-        isLapseDue = true;
+        return ready;
     }
 
     @Override

@@ -40,8 +40,8 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
             return 0;
         }
         checkMayJoin(federation, newcomer, join.getRemovedList());
-        MemberSettings settings = MemberRegistry.settingsOf(join.getMember());
-        return save(federation.with(newcomer, settings.withDraining(false).withAbsent(false)));
+        return save(
+                federation.with(newcomer, new MemberSettings(join.getMember().getWeight(), false)));
     }
 
     /** For a node that is no member. Refuses with {@code BAD_ARGUMENT}. */
