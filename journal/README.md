@@ -141,6 +141,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Stages and running values](decisions/stages.md)
 - [A catalog whose voters are alive but starved](decisions/starved-catalog.md)
 - [Stencils for joins between grids](decisions/stencils.md)
+- [Real storage machines: where to start from](decisions/storage-track.md)
 - [One stored reading for each dataset](decisions/stored-readings.md)
 - [What stored data costs a node later](decisions/stored-state.md)
 - [Who cuts an ingest: the client or a node](decisions/streaming-ingest.md)

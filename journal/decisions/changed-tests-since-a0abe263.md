@@ -95,4 +95,4 @@ No node was found slow by itself in any other run, under a load of 15 to 90 on 3
 ## A lease that ran out
 
 `test_only_whole_parts_with_distinct_steps_commit_and_any_node_can_finish` failed once while the host took a third of the machine's time. Its federation sweeps after 8 s, and its bare client renewed nothing during two commands and a failover.
-The nodes rightly aborted the ingest. It now keeps one lane open meanwhile, which renews the lease. Its assertions and settings are the same.
+The nodes rightly aborted the ingest. It now keeps one lane open meanwhile, which renews the lease. Its assertions and settings are the same, and an independent reading found it as strict. With a pause of 20 s put in, the old test fails and the new one passes.
