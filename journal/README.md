@@ -733,6 +733,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [S9: oversized pieces stayed unavailable](bugs/s9-oversized-pieces.md)
 - [A second reading of backups, restores, summaries and bulk ingests](bugs/second-reading.md)
 - [Two lapses of determinism in the simulation](bugs/simulation-determinism.md)
+- [The watchdog adds carriers slowly](bugs/slow-carriers.md)
 - [Slow starts and slow lanes (K2, K5, K14)](bugs/slow-starts-and-slow-lanes.md)
 - [Voters with slow disks elected no leader](bugs/slow-votes.md)
 - [The test of rot in a backup's pieces failed now and then](bugs/spare-copies-race.md)
