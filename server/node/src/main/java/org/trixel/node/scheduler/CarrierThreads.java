@@ -1,5 +1,6 @@
 package org.trixel.node.scheduler;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -11,7 +12,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
  * A watchdog against the starvation of virtual threads. A virtual thread that waits while a class is loaded or
  * initialised pins its carrier thread, and a burst of calls down a new path can pin them all. If they wait for another
  * virtual thread, that one never runs again, and the node is mute for good. So a probe thread is started at intervals,
- * and carriers are added until it has run.
+ * and if it does not run, carriers are added until no thread waits for one. See {@code journal/bugs/slow-carriers.md}.
  */
 public final class CarrierThreads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierThreads.class);
@@ -21,6 +22,8 @@ public final class CarrierThreads implements AutoCloseable {
     private static final int MIN_CARRIERS = 16;
 
     private static final int MAX_CARRIERS = 4096;
+    private static final int TRIES_A_ROUND = 64;
+    private static final int TASKS_TO_FILL_A_QUEUE = 1024;
 
     private final VirtualThreadSchedulerMXBean scheduler =
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
@@ -46,20 +49,51 @@ public final class CarrierThreads implements AutoCloseable {
         }
         // Once more, since the whole process may have been frozen.
         if (!hasRunInARound(probe)) {
-            addUntilItRuns(probe);
+            addUntilNoneWaits();
         }
     }
 
-    private void addUntilItRuns(Thread probe) {
+    private void addUntilNoneWaits() {
         int usual = scheduler.getParallelism();
+        boolean hasRun = false;
         do {
-            scheduler.setParallelism(Math.min(MAX_CARRIERS, 2 * scheduler.getParallelism()));
-            // Only new work starts a new carrier.
-            Thread.startVirtualThread(() -> {});
-        } while (!hasRunInARound(probe));
-        // Only now, since the log's own lock may have been among those held.
-        LOG.warn("All {} carrier threads were held up, until there were {}.", usual, scheduler.getParallelism());
+            if (!hasRun) {
+                scheduler.setParallelism(Math.min(MAX_CARRIERS, 2 * scheduler.getParallelism()));
+            }
+            Thread probe = Thread.startVirtualThread(() -> {});
+            startCarriers();
+            hasRun = hasRunInARound(probe);
+            // The probe may have overtaken the thread that the others wait for.
+        } while (!hasRun || (areAnyQueued() && scheduler.getMountedVirtualThreadCount() >= usual));
+        int raised = scheduler.getParallelism();
         scheduler.setParallelism(usual);
+        // Only now, since the log's own lock may have been among those held.
+        LOG.warn("All {} carrier threads were held up, until there were {}.", usual, raised);
+    }
+
+    /**
+     * The JDK starts a carrier only for work that finds its queue empty, or fills it, and it picks the queue by the thread
+     * that brings the work. So each try is a new thread's.
+     */
+    private void startCarriers() {
+        for (int i = 0; i < TRIES_A_ROUND && areAnyQueued() && hasRoomForACarrier(); i++) {
+            Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().start(this::queueWorkUntilACarrierStarts));
+        }
+    }
+
+    private void queueWorkUntilACarrierStarts() {
+        int mounted = scheduler.getMountedVirtualThreadCount();
+        for (int i = 0; i < TASKS_TO_FILL_A_QUEUE && scheduler.getMountedVirtualThreadCount() == mounted; i++) {
+            Thread.startVirtualThread(() -> {});
+        }
+    }
+
+    private boolean areAnyQueued() {
+        return scheduler.getQueuedVirtualThreadCount() > 0;
+    }
+
+    private boolean hasRoomForACarrier() {
+        return scheduler.getMountedVirtualThreadCount() < scheduler.getParallelism();
     }
 
     private boolean hasRunInARound(Thread probe) {

@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Isolated
 class CarrierThreadsTest {
     private static final CountDownLatch RELEASED = new CountDownLatch(1);
+    private static final CountDownLatch ALSO_RELEASED = new CountDownLatch(1);
 
     private static final class SlowToInitialise {
         static {
@@ -24,27 +26,57 @@ class CarrierThreadsTest {
         static void use() {}
     }
 
+    private static final class AlsoSlowToInitialise {
+        static {
+            Uninterruptibles.awaitUninterruptibly(ALSO_RELEASED);
+        }
+
+        static void use() {}
+    }
+
     @Test
     void threadsThatKeepEveryCarrierDoNotStopTheOneThatTheyWaitFor() throws InterruptedException {
+        checkThatAllEnd(Thread::startVirtualThread, () -> SlowToInitialise.use(), RELEASED, Duration.ofMillis(20));
+    }
+
+    /** Rounds are long here, so that hundreds of them would not fit in the minute. */
+    @Test
+    void aFewRoundsAreEnoughWhenThreadsWaitInEveryQueue() throws InterruptedException {
+        checkThatAllEnd(
+                CarrierThreadsTest::startFromANewThread,
+                () -> AlsoSlowToInitialise.use(),
+                ALSO_RELEASED,
+                Duration.ofMillis(500));
+    }
+
+    private static Thread startFromANewThread(Runnable task) {
+        Thread virtual = Thread.ofVirtual().unstarted(task);
+        Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().start(virtual::start));
+        return virtual;
+    }
+
+    private static void checkThatAllEnd(
+            Function<Runnable, Thread> starter, Runnable pinning, CountDownLatch released, Duration round)
+            throws InterruptedException {
         VirtualThreadSchedulerMXBean scheduler =
                 ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-        List<Thread> pinned = Stream.generate(() -> Thread.startVirtualThread(() -> SlowToInitialise.use()))
+        List<Thread> pinned = Stream.generate(() -> starter.apply(pinning))
                 .limit(3L * scheduler.getParallelism())
                 .toList();
         try {
             while (scheduler.getMountedVirtualThreadCount() < scheduler.getParallelism()) {
                 Thread.sleep(10);
             }
-            Thread releaser = Thread.startVirtualThread(RELEASED::countDown);
+            Thread releaser = starter.apply(released::countDown);
             assertThat(releaser.join(Duration.ofMillis(300))).as("unaided").isFalse();
 
-            try (CarrierThreads _ = new CarrierThreads(Duration.ofMillis(20))) {
+            try (CarrierThreads _ = new CarrierThreads(round)) {
                 for (Thread thread : pinned) {
                     assertThat(thread.join(Duration.ofMinutes(1))).isTrue();
                 }
             }
         } finally {
-            RELEASED.countDown();
+            released.countDown();
         }
     }
 }
