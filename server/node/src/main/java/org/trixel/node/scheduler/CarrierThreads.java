@@ -55,20 +55,22 @@ public final class CarrierThreads implements AutoCloseable {
 
     private void addUntilNoneWaits() {
         int usual = scheduler.getParallelism();
-        boolean hasRun = false;
-        do {
-            if (!hasRun) {
-                scheduler.setParallelism(Math.min(MAX_CARRIERS, 2 * scheduler.getParallelism()));
-            }
-            Thread probe = Thread.startVirtualThread(() -> {});
-            startCarriers();
-            hasRun = hasRunInARound(probe);
-            // The probe may have overtaken the thread that the others wait for.
-        } while (!hasRun || (areAnyQueued() && scheduler.getMountedVirtualThreadCount() >= usual));
-        int raised = scheduler.getParallelism();
-        scheduler.setParallelism(usual);
-        // Only now, since the log's own lock may have been among those held.
-        LOG.warn("All {} carrier threads were held up, until there were {}.", usual, raised);
+        try {
+            boolean hasRun = false;
+            do {
+                if (!hasRun) {
+                    scheduler.setParallelism(Math.min(MAX_CARRIERS, 2 * scheduler.getParallelism()));
+                }
+                Thread probe = Thread.startVirtualThread(() -> {});
+                startCarriers();
+                hasRun = hasRunInARound(probe);
+                // The probe may have overtaken the thread that the others wait for.
+            } while (!hasRun || (areAnyQueued() && scheduler.getMountedVirtualThreadCount() >= usual));
+            // Only now, since the log's own lock may have been among those held.
+            LOG.warn("All {} carrier threads were held up, until there were {}.", usual, scheduler.getParallelism());
+        } finally {
+            scheduler.setParallelism(usual);
+        }
     }
 
     /**

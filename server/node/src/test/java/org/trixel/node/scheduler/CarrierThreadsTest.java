@@ -60,9 +60,9 @@ class CarrierThreadsTest {
             throws InterruptedException {
         VirtualThreadSchedulerMXBean scheduler =
                 ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-        List<Thread> pinned = Stream.generate(() -> starter.apply(pinning))
-                .limit(3L * scheduler.getParallelism())
-                .toList();
+        int usual = scheduler.getParallelism();
+        List<Thread> pinned =
+                Stream.generate(() -> starter.apply(pinning)).limit(3L * usual).toList();
         try {
             while (scheduler.getMountedVirtualThreadCount() < scheduler.getParallelism()) {
                 Thread.sleep(10);
@@ -77,6 +77,10 @@ class CarrierThreadsTest {
             }
         } finally {
             released.countDown();
+        }
+        // The next case must not find the added carriers still at work.
+        while (scheduler.getParallelism() > usual || scheduler.getMountedVirtualThreadCount() >= usual) {
+            Thread.sleep(10);
         }
     }
 }
