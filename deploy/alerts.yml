@@ -48,6 +48,22 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} hangs or gives errors. Replace it."
 
+      - alert: TrixelPieceDiskFailed
+        expr: trixel_piece_disks{state="failed"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does without {{ $value }} of its disks. 'trixel status' says which to replace."
+
+      - alert: TrixelPieceDisksFilling
+        expr: >-
+          trixel_piece_disks_free_bytes / (trixel_piece_disks_free_bytes + trixel_stored_bytes) < 0.15
+          unless trixel_disk_free_bytes / trixel_disk_size_bytes < 0.15
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its room for pieces free."
+
       - alert: TrixelDiskFull
         expr: trixel_disk_full == 1
         for: 1m

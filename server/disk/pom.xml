@@ -22,6 +22,10 @@
       <artifactId>rocksdbjni</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.trixel</groupId>
       <artifactId>trixel-testing</artifactId>
       <scope>test</scope>

@@ -17,6 +17,8 @@ from harness.cluster import PATIENCE_SECONDS, REPOSITORY, Cluster, eventually
 from harness.known import load, total_of, write_globe
 
 ANY = "* {dir}/*"
+# The probes of each second are left out, since their number varies.
+ON_LISTED_DISKS = "* {cluster}/disks/*segments-+([!/])?(/*.segment)"
 # Calls whose failure Ratis or Java reports as the end of the log, or as a missing file.
 MISLEADING = [
     ("read {dir}/*/log_*", 1),
@@ -51,7 +53,7 @@ class LoneNode:
         self.notes.write_text("")
         fault = {
             "LD_PRELOAD": str(self.shim),
-            "FAIL_CALLS": calls.format(dir=self.cluster.node(self.name)["dir"]),
+            "FAIL_CALLS": calls.format(dir=self.cluster.node(self.name)["dir"], cluster=self.cluster.folder),
             "FAIL_AT": str(number),
             "FAIL_NOTES": str(self.notes),
         }
@@ -87,10 +89,11 @@ class LoneNode:
 
 
 @pytest.fixture
-def node(tmp_path):
+def node(tmp_path, request):
     if not shutil.which("cc"):
         pytest.skip("this needs a C compiler")
-    with Cluster(tmp_path / "Lovelace, Ada", sites=1, nodes_per_site=1) as cluster:
+    disks = getattr(request, "param", None)
+    with Cluster(tmp_path / "Lovelace, Ada", sites=1, nodes_per_site=1, disks=disks) as cluster:
         yield LoneNode(cluster, tmp_path)
 
 
@@ -100,11 +103,20 @@ def test_an_error_is_not_taken_for_absence(node):
 
 
 def test_any_one_call_may_fail(node):
-    numbers = range(1, len(node.survive(ANY, 0)) + 1)
+    sweep(node, ANY, 3)
+
+
+@pytest.mark.parametrize("node", [2], indirect=True)
+def test_any_one_call_to_one_of_several_disks_may_fail(node):
+    sweep(node, ON_LISTED_DISKS, 1)
+
+
+def sweep(node, calls, sample):
+    numbers = range(1, len(node.survive(calls, 0)) + 1)
     if share := os.environ.get("TRIXEL_FAILED_CALLS"):
         first, step = map(int, share.split("/"))
         numbers = numbers[first - 1 :: step]
     else:
-        numbers = random.Random(381).sample(numbers, 3)
+        numbers = random.Random(381).sample(numbers, sample)
     for number in numbers:
-        node.survive(ANY, number)
+        node.survive(calls, number)

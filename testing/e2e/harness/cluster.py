@@ -254,6 +254,8 @@ class Cluster:
             folder = Path(self.node(name)["dir"])
             shutil.rmtree(folder)
             folder.mkdir()
+            for disk in self.node(name).get("disks", []):
+                shutil.rmtree(disk, ignore_errors=True)
 
     def start(self, *names):
         """All at once, since none may be able to serve before a majority is back."""

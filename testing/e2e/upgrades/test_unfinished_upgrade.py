@@ -31,6 +31,8 @@ COMMANDS = [
     (6, "run rain.json -o answer.nc --snapshot {version}"),
     (7, "run rain.json --save daily"),
     (7, "export orbits -o exported"),
+    (9, "member rack tallgrass r1"),
+    (9, "healing --repair-mbit 100"),
     (7, "tag add paper"),
     (7, "tag remove paper"),
     (7, "user add reader"),

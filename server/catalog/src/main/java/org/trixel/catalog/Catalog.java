@@ -157,6 +157,12 @@ public interface Catalog extends AutoCloseable {
     String disk();
 
     /**
+     * Voids the receipts and proofs that this node has signed, as a restart does: it is not {@linkplain #isReady ready}
+     * from now until it has registered another start. To be called once it knows which pieces it has lost. Never blocks.
+     */
+    void lapseReceipts();
+
+    /**
      * Whether every voter's seat is held by its node's current disk, and no seat's log has lagged for more than a few
      * seconds. Says nothing of who is up.
      */

@@ -264,6 +264,11 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
+    public void lapseReceipts() {
+        membership.lapseReceipts();
+    }
+
+    @Override
     public String disk() {
         return node.identity().seat().disk();
     }

@@ -202,12 +202,12 @@ final class TestFederation implements AutoCloseable {
 
     TestNode start(String name, Federation believed) throws IOException {
         List<Member> later = believed.find(name).isPresent() ? List.of() : List.of(requireNonNull(joined.get(name)));
-        return start(name, new SeedMembers(believed, later, 1));
+        return start(name, new SeedMembers(believed, later, MemberSettings.DEFAULT));
     }
 
     /** With a configuration that lists the nodes that have joined. */
     TestNode startKnowingAll(String name) throws IOException {
-        return start(name, new SeedMembers(federation, List.copyOf(joined.values()), 1));
+        return start(name, new SeedMembers(federation, List.copyOf(joined.values()), MemberSettings.DEFAULT));
     }
 
     private TestNode start(String name, SeedMembers seedMembers) throws IOException {

@@ -153,6 +153,12 @@ final class DirectReads implements AutoCloseable {
         return new Read(place, slabs.getLast(), 0, units);
     }
 
+    /** Starts no more reads, and lets go all who wait for one, since the disk may never answer. */
+    synchronized void abandon() {
+        threads.shutdown();
+        leased.forEach(read -> read.answer.complete(false));
+    }
+
     /** A slab that the disk is still writing to stays until the process ends. */
     @Override
     public synchronized void close() {
@@ -171,7 +177,8 @@ final class DirectReads implements AutoCloseable {
         private final long started = nanoClock.getAsLong();
         private final long firstOffset;
         private final MemorySegment buffer;
-        private final CompletableFuture<Boolean> isFilled = new CompletableFuture<>();
+        private final CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        private boolean isDiskDone;
         private volatile boolean isReleased;
 
         private Read(Place place, Slab slab, int firstUnit, int units) {
@@ -196,7 +203,8 @@ final class DirectReads implements AutoCloseable {
                 // Whoever needs those bytes reads them next, and learns what is the matter.
             } finally {
                 synchronized (DirectReads.this) {
-                    isFilled.complete(isWhole);
+                    isDiskDone = true;
+                    answer.complete(isWhole);
                     if (isReleased) {
                         release();
                     }
@@ -209,7 +217,7 @@ final class DirectReads implements AutoCloseable {
             synchronized (DirectReads.this) {
                 unclaimed.remove(place, this);
             }
-            return isFilled.join();
+            return answer.join();
         }
 
         /** Fills the start of an array, or returns false. It must have been awaited with success. */
@@ -230,7 +238,7 @@ final class DirectReads implements AutoCloseable {
             synchronized (DirectReads.this) {
                 isReleased = true;
                 unclaimed.remove(place, this);
-                if (isFilled.isDone() && leased.remove(this)) {
+                if (isDiskDone && leased.remove(this)) {
                     slab.used.clear(firstUnit, firstUnit + units);
                 }
             }

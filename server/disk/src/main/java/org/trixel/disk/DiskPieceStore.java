@@ -1,11 +1,11 @@
 package org.trixel.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -32,55 +31,65 @@ import org.trixel.piece.PieceBytes;
  *
  * <p>A put goes through the {@link GroupCommitQueue} to the {@link PieceAppender}. A read finds its record in the
  * {@link SegmentInventory}, and gets {@link SegmentPieceBytes}. The {@link SegmentRewriter} reclaims the space of
- * removed pieces. Thread-safe.
+ * removed pieces. The segments lie in the store's folder, or on {@link ListedDisks}, each of which has a {@link DiskBay}.
+ * Thread-safe.
  */
 public final class DiskPieceStore implements PieceStore {
     private static final int MAX_OPEN_SEGMENTS = 256;
     private static final int KEYS_PER_PAGE = 1024;
-    private static final int MAX_TRIAL_BYTES = 1 << 20;
 
     private final Path folder;
-    private final SegmentWriter.Disk disk;
     /** A rewrite must not run beside a reload of the index, during which live segments look dead. */
     private final Object upkeep = new Object();
 
     private volatile boolean isReloadUnfinished;
     private final Closer resources;
-    private final FreeSpace freeSpace;
-    private final SegmentFiles segments;
+    private final DiskRoom room;
+    private final DiskRoster roster;
+    private final Volumes volumes;
+    private final DiskBays bays;
     private final SegmentInventory inventory;
     private final PieceAppender appender;
     private final GroupCommitQueue queue;
     private final SegmentRewriter rewriter;
+    private final DiskLeveller leveller;
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
     /** The bytes of the puts under way, which the disk's free space may not show yet. */
     private final AtomicLong promisedBytes = new AtomicLong();
 
-    /** The size of the last put that was refused, until it would fit. Puts stop short of the reserve by up to this. */
-    private final AtomicLong refusedBytes = new AtomicLong();
-
-    /** The size of the last put that the disk failed, until it takes as much. Free bytes do not show a quota, or inodes. */
-    private final AtomicLong failedBytes = new AtomicLong();
-
-    private final AtomicBoolean isOnTrial = new AtomicBoolean();
-
     /** Creates the folder if need be, and finds every piece that was synced there. */
     public static DiskPieceStore open(Path folder) {
+        return open(folder, ListedDisks.NONE);
+    }
+
+    /** Also finds the pieces on each listed disk that works. One that does not is left out until it does. */
+    public static DiskPieceStore open(Path folder, ListedDisks listed) {
         try {
             DurableFiles.createFolder(folder);
         } catch (IOException e) {
             throw failure("open", folder, e);
         }
         FreeSpace freeSpace = FreeSpace.of(folder);
-        return open(folder, SegmentWriter.Disk.REAL, freeSpace, freeSpace.segmentBytes(), MAX_OPEN_SEGMENTS);
+        return open(
+                folder,
+                SegmentWriter.Disk.REAL,
+                freeSpace,
+                freeSpace.segmentBytes(),
+                new DiskBay.Settings(listed, SegmentWriter.Disk.REAL, DiskSurroundings.REAL, MAX_OPEN_SEGMENTS));
     }
 
     static DiskPieceStore open(
             Path folder, SegmentWriter.Disk disk, FreeSpace freeSpace, long segmentBytes, int maxOpenSegments) {
+        var settings = new DiskBay.Settings(ListedDisks.NONE, disk, DiskSurroundings.REAL, maxOpenSegments);
+        return open(folder, disk, freeSpace, segmentBytes, settings);
+    }
+
+    static DiskPieceStore open(
+            Path folder, SegmentWriter.Disk disk, FreeSpace freeSpace, long segmentBytes, DiskBay.Settings settings) {
         Closer resources = Closer.create();
         try {
-            return new DiskPieceStore(folder, disk, freeSpace, segmentBytes, maxOpenSegments, resources);
+            return new DiskPieceStore(folder, disk, freeSpace, segmentBytes, settings, resources);
         } catch (IOException | RuntimeException e) {
             try {
                 resources.close();
@@ -96,24 +105,49 @@ public final class DiskPieceStore implements PieceStore {
             SegmentWriter.Disk disk,
             FreeSpace freeSpace,
             long segmentBytes,
-            int maxOpenSegments,
+            DiskBay.Settings settings,
             Closer resources)
             throws IOException {
         this.folder = folder;
-        this.disk = disk;
         this.resources = resources;
-        this.freeSpace = freeSpace;
+        this.room = new DiskRoom(folder, disk, freeSpace);
         lock(folder.resolve("lock"));
-        this.segments = new SegmentFiles(folder.resolve("segments"), maxOpenSegments);
-        resources.register(segments::close);
-        this.inventory = new SegmentInventory(folder.resolve("index"), segments, freeSpace);
+        this.roster = new DiskRoster(folder.resolve("disks"));
+        SegmentFiles segments = new SegmentFiles(
+                DurableFiles.createFolder(folder.resolve("segments")),
+                new DiskCalls(),
+                DiskThreads.NONE,
+                settings.maxOpenSegments(),
+                settings.shares());
+        Volume home = new Volume(segments, new SegmentWriter(segments, disk, roster), room, segmentBytes, () -> {});
+        resources.register(home::close);
+        segments.list().forEach(segments::noteLength);
+        this.volumes = new Volumes(home, !settings.listed().paths().isEmpty(), this::announceLoss);
+        this.inventory = new SegmentInventory(folder.resolve("index"), volumes, freeSpace);
         resources.register(inventory::close);
-        SegmentWriter writer = new SegmentWriter(segments, disk, inventory.load());
-        resources.register(writer::closeSegment);
-        this.appender = new PieceAppender(writer, inventory, segmentBytes);
+        loadIndex();
+        this.appender = new PieceAppender(volumes, inventory);
         this.queue = new GroupCommitQueue(this::write);
         resources.register(queue::close);
-        this.rewriter = new SegmentRewriter(segments, inventory, freeSpace, queue, appender, this::announceRebuilt);
+        this.rewriter = new SegmentRewriter(volumes, inventory, queue, appender, this::announceRebuilt);
+        this.leveller = new DiskLeveller(volumes, inventory, rewriter);
+        this.bays = new DiskBays(settings, new DiskRecovery(volumes, inventory, queue, roster), new DiskBay.Events() {
+            @Override
+            public void lost() {
+                announceLoss();
+            }
+
+            @Override
+            public void returned() {
+                announceRebuilt();
+            }
+        });
+        resources.register(bays::close);
+        bays.awaitSettled();
+    }
+
+    private void loadIndex() throws IOException {
+        roster.pass(inventory.load(roster.exists() ? roster.last() : 0));
     }
 
     @Override
@@ -121,22 +155,19 @@ public final class DiskPieceStore implements PieceStore {
         if (pieces.isEmpty()) {
             return;
         }
-        long bytes = pieces.values().stream()
-                .mapToLong(piece -> RecordHeader.BYTES + piece.length)
-                .sum();
+        // On listed disks, they take no more of the store's folder than their lines of the index.
+        long bytes = volumes.areListed() ? 0 : PieceDealer.bytesOf(List.copyOf(pieces.entrySet()));
         try {
             long promised = promisedBytes.addAndGet(bytes);
             listeners.forEach(listener -> listener.makeRoom(promised));
-            if (!freeSpace.fitsPieces(promised)) {
-                // Bounded, so that one put which no small disk could take does not mark it as full for good.
-                refusedBytes.set(Math.min(bytes, freeSpace.reserve()));
+            if (!room.takes(bytes, promised)) {
                 throw full();
             }
             inventory.checkWritable();
             queue.put(pieces);
         } catch (IOException e) {
-            failedBytes.set(Math.min(bytes, MAX_TRIAL_BYTES));
-            throw freeSpace.fitsPieces(bytes) ? failure("write to", folder, e) : full().causedBy(e);
+            room.noteFailure(bytes);
+            throw room.freeSpace().fitsPieces(bytes) ? failure("write to", folder, e) : full().causedBy(e);
         } finally {
             promisedBytes.addAndGet(-bytes);
         }
@@ -144,37 +175,8 @@ public final class DiskPieceStore implements PieceStore {
 
     @Override
     public boolean hasRoom() {
-        long refused = refusedBytes.get();
-        boolean fits = freeSpace.fitsPieces(refused);
-        if (fits) {
-            refusedBytes.compareAndSet(refused, 0);
-        }
-        return fits && (failedBytes.get() == 0 || passesTrial());
-    }
-
-    /** Writes and syncs a new file, and deletes it. No caller waits for another's trial. */
-    private boolean passesTrial() {
-        if (!isOnTrial.compareAndSet(false, true)) {
-            return false;
-        }
-        Path path = folder.resolve("trial");
-        try {
-            Files.deleteIfExists(path);
-            try (FileChannel file = disk.create(path)) {
-                Files.delete(path);
-                ByteBuffer block = ByteBuffer.allocate(4096);
-                for (long left = failedBytes.get(); left > 0; ) {
-                    left -= file.write(block.clear());
-                }
-                file.force(false);
-            }
-            failedBytes.set(0);
-            return true;
-        } catch (IOException _) {
-            return false;
-        } finally {
-            isOnTrial.set(false);
-        }
+        return room.hasRoom()
+                && (!volumes.areListed() || volumes.working().stream().anyMatch(DiskBay::hasRoom));
     }
 
     @Override
@@ -184,13 +186,13 @@ public final class DiskPieceStore implements PieceStore {
 
     @Override
     public Optional<PieceBytes> open(PieceKey key) {
-        return SegmentPieceBytes.open(segments, inventory, PieceKeyCodec.encode(key));
+        return SegmentPieceBytes.open(volumes, inventory, PieceKeyCodec.encode(key));
     }
 
     @Override
     public void prefetch(PieceKey key, IntUnaryOperator bytes) {
         inventory.find(PieceKeyCodec.encode(key)).ifPresent(location -> {
-            SegmentMapping mapping = segments.map(location.segment());
+            SegmentMapping mapping = volumes.filesOf(location.segment()).map(location.segment());
             int wanted = Math.min(location.length(), bytes.applyAsInt(location.length()));
             if (mapping != null) {
                 mapping.prefetch(location.offset(), RecordHeader.BYTES + wanted);
@@ -247,11 +249,12 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     private void reclaimSpace(boolean isThorough) {
-        segments.trimBuffers();
+        volumes.all().forEach(volume -> volume.files().trimBuffers());
         try {
             synchronized (upkeep) {
                 reloadIfDue();
                 rewriter.run(isThorough);
+                leveller.step();
             }
         } catch (IOException e) {
             throw failure("reclaim space from", folder, e);
@@ -274,8 +277,12 @@ public final class DiskPieceStore implements PieceStore {
     private void reloadIfDue() throws IOException {
         if (inventory.shouldReload()) {
             isReloadUnfinished = true;
-            queue.run(inventory::load);
+            queue.run(() -> {
+                bays.recoverAgain();
+                loadIndex();
+            });
             isReloadUnfinished = false;
+            bays.awaitSettled();
             announceRebuilt();
         }
     }
@@ -303,15 +310,25 @@ public final class DiskPieceStore implements PieceStore {
         return inventory.sizes();
     }
 
-    /** Its reads, writes and syncs of segments. */
+    /** Its reads, writes and syncs of segments in its own folder. */
     public DiskCalls calls() {
-        return segments.calls();
+        return volumes.home().files().calls();
     }
 
     /** The size of the segment files. */
     @Override
     public long bytesStored() {
-        return segments.lengths().values().stream().mapToLong(Long::longValue).sum();
+        return volumes.all().stream().mapToLong(Volume::bytesStored).sum();
+    }
+
+    /** Without listed disks, the one is the folder that has the store's own. */
+    @Override
+    public List<DiskReport> disks() {
+        if (volumes.areListed()) {
+            return bays.reports();
+        }
+        Path path = requireNonNull(folder.toAbsolutePath().getParent());
+        return List.of(DiskReport.of(path, volumes.home(), hasRoom()));
     }
 
     @Override
@@ -348,6 +365,11 @@ public final class DiskPieceStore implements PieceStore {
         listeners.forEach(Listener::rebuilt);
     }
 
+    private void announceLoss() {
+        announceRebuilt();
+        listeners.forEach(Listener::lostDisk);
+    }
+
     private static UUID ingestOf(PieceKey key) {
         return key.batch().ingest();
     }
@@ -369,8 +391,8 @@ public final class DiskPieceStore implements PieceStore {
                 ErrorCode.DISK_FULL,
                 "The disk of %s is full: it has %,d bytes free, and keeps %,d in reserve.",
                 folder,
-                freeSpace.freeBytes().getAsLong(),
-                freeSpace.reserve());
+                room.freeSpace().freeBytes().getAsLong(),
+                room.freeSpace().reserve());
     }
 
     static TrixelException failure(String verb, Path folder, Exception cause) {

@@ -12,21 +12,26 @@ import org.trixel.model.file.DurableFiles;
 /**
  * Crash recovery by log replay. It scans the segments from the last record that the {@link PieceIndex} knows, and
  * indexes every whole record after that. If the index was lost, that means all the segments. An earlier segment
- * that was away or short at the last recovery is scanned too, or it would look dead.
+ * that was away or short at the last recovery is scanned too, or it would look dead. This is for the store's own folder;
+ * {@link DiskRecovery} is for a listed disk.
  */
 record IndexRecovery(SegmentFiles segments, PieceIndex index) {
 
-    /** Returns the highest segment number ever used. It must not be used again, even if its file is gone. */
-    int run() throws IOException {
+    /**
+     * Returns the highest segment number ever used. It must not be used again, even if its file is gone.
+     *
+     * @param used a number that listed disks may have reached
+     */
+    int run(int used) throws IOException {
         Optional<RecordLocation> last = index.lastIndexed();
         int first = last.map(RecordLocation::segment).orElse(0);
         NavigableMap<Integer, Long> lengths = segments.lengths();
-        int highest = Math.max(first, lengths.isEmpty() ? 0 : lengths.lastKey());
+        int highest = Math.max(Math.max(first, used), lengths.isEmpty() ? 0 : lengths.lastKey());
         NavigableMap<Integer, Long> seen = index.segmentsSeen();
         for (Map.Entry<Integer, Long> segment : lengths.headMap(first, true).entrySet()) {
             if (seen.ceilingKey(segment.getKey()) != null
                     && segment.getValue() > seen.getOrDefault(segment.getKey(), 0L)) {
-                scan(segment.getKey(), 0, segment.getValue()).forEach(this::addUnlessSuperseded);
+                scan(segments, segment.getKey(), 0, segment.getValue()).forEach(this::addUnlessSuperseded);
             }
         }
         // Before the index passes any absent segment, since a crash may save any first part of these changes.
@@ -36,7 +41,7 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
         for (Map.Entry<Integer, Long> segment : lengths.tailMap(first, true).entrySet()) {
             long from =
                     segment.getKey() == first ? last.map(RecordLocation::end).orElse(0L) : 0;
-            List<RecordHeader> records = scan(segment.getKey(), from, segment.getValue());
+            List<RecordHeader> records = scan(segments, segment.getKey(), from, segment.getValue());
             if (!records.isEmpty()) {
                 index.add(records);
             }
@@ -56,7 +61,8 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
         }
     }
 
-    private List<RecordHeader> scan(int segment, long from, long length) throws IOException {
+    /** The whole records in a part of a segment, which are on the disk by then. */
+    static List<RecordHeader> scan(SegmentFiles segments, int segment, long from, long length) throws IOException {
         List<RecordHeader> records = new ArrayList<>();
         SegmentScanner scanner = new SegmentScanner(segments, segment, length);
         if (!scanner.scan(from, _ -> true, (record, _) -> records.add(record))) {
@@ -65,8 +71,8 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
         }
         if (!records.isEmpty()) {
             // A killed process leaves records that are whole but only in the page cache, and these now count as kept.
-            DurableFiles.sync(segments.path(segment));
-            DurableFiles.sync(segments.folder());
+            segments.calls().run("sync", length - from, () -> DurableFiles.sync(segments.path(segment)));
+            segments.calls().run("sync", 0, () -> DurableFiles.sync(segments.folder()));
         }
         return records;
     }

@@ -1,7 +1,10 @@
 package org.trixel.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -28,12 +31,15 @@ import org.rocksdb.WriteOptions;
 /**
  * The RocksDB index from a piece's key to its {@link RecordLocation}. It is only a cache of the segments, which serve
  * as its write-ahead log: each write also notes the last record indexed, and after a crash {@link IndexRecovery}
- * replays the records from there on. Thread-safe.
+ * replays the records from there on. Listed disks are written side by side, so of each of their segments it notes how much
+ * it has indexed. Thread-safe.
  */
 final class PieceIndex implements AutoCloseable {
     private static final byte[] LAST_INDEXED = {0};
     private static final byte[] SEGMENTS_SEEN = {0, 0};
     private static final byte[] SCRUB_MARK = {0, 0, 0};
+    private static final int INDEXED_LENGTH_PREFIX = 0;
+    private static final int DISK_PREFIX = 1;
     private static final int MEMTABLE_BYTES = 4 << 20;
     private static final int CACHE_BYTES = 16 << 20;
 
@@ -143,6 +149,60 @@ final class PieceIndex implements AutoCloseable {
                 database.write(unlogged, batch);
             }
         });
+    }
+
+    /** How much of a listed disk's segment has been indexed. What lies there and is not in the index is dead. */
+    long indexedLength(int segment) {
+        return call(() -> Optional.ofNullable(database.get(keyOf(INDEXED_LENGTH_PREFIX, segment))))
+                .map(Longs::fromByteArray)
+                .orElse(0L);
+    }
+
+    /**
+     * As {@link #add}, for listed disks.
+     *
+     * @param indexedLengths by segment, with these records. With 0, the segment will be read anew when its disk returns.
+     */
+    void addListed(List<RecordHeader> records, Map<Integer, Long> indexedLengths) {
+        int highest = indexedLengths.keySet().stream().reduce(0, Math::max);
+        boolean isHighest = highest > lastIndexed().map(RecordLocation::segment).orElse(0);
+        run(() -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                for (RecordHeader record : records) {
+                    batch.put(record.key(), encode(new Entry(record.location(), false)));
+                }
+                for (Map.Entry<Integer, Long> segment : indexedLengths.entrySet()) {
+                    batch.put(keyOf(INDEXED_LENGTH_PREFIX, segment.getKey()), Longs.toByteArray(segment.getValue()));
+                }
+                if (isHighest) {
+                    // So that a release which knows no listed disks does not use their numbers again.
+                    batch.put(LAST_INDEXED, encode(new Entry(new RecordLocation(highest, 0, 0), false)));
+                }
+                database.write(unlogged, batch);
+            }
+        });
+    }
+
+    /** The {@link Volume#name} of the listed disk whose segment a number means in this index. */
+    Optional<String> diskOf(int segment) {
+        return call(() -> Optional.ofNullable(database.get(keyOf(DISK_PREFIX, segment))))
+                .map(name -> new String(name, UTF_8));
+    }
+
+    void noteDisk(int segment, String disk) {
+        run(() -> database.put(unlogged, keyOf(DISK_PREFIX, segment), disk.getBytes(UTF_8)));
+    }
+
+    void forgetSegment(int segment) {
+        remove(keyOf(INDEXED_LENGTH_PREFIX, segment));
+        remove(keyOf(DISK_PREFIX, segment));
+    }
+
+    private static byte[] keyOf(int prefix, int segment) {
+        return ByteBuffer.allocate(2 * Integer.BYTES)
+                .putInt(prefix)
+                .putInt(segment)
+                .array();
     }
 
     void replace(byte[] key, Entry entry) {

@@ -1,6 +1,7 @@
 package org.trixel.disk;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,6 +24,12 @@ public interface PieceStore extends AutoCloseable {
 
         /** After corruption, any piece may have gone, and a removed one may be back. */
         default void rebuilt() {}
+
+        /**
+         * One of several disks has gone out of use, and what was said of its pieces is void. It follows {@link #rebuilt},
+         * which all listeners have had by then.
+         */
+        default void lostDisk() {}
 
         /** So many bytes are about to be put, so temporary files on the same disk should give way. Called on the thread that puts. */
         default void makeRoom(long bytes) {}
@@ -95,6 +102,11 @@ public interface PieceStore extends AutoCloseable {
 
     /** The bytes that it takes on the disk, dead space included. */
     long bytesStored();
+
+    /** Each disk that is meant for pieces. A store need not name any. */
+    default List<DiskReport> disks() {
+        return List.of();
+    }
 
     @Override
     void close();

@@ -21,20 +21,22 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.file.DirectIo;
 import org.trixel.model.file.DurableFiles;
+import org.trixel.model.file.FileStatus;
 
 /**
- * The read side of a store's segment files. It knows their lengths, caches open channels and memory mappings, and
- * deletes a segment when told to. Thread-safe.
+ * The read side of one {@link Volume}'s segment files. It knows their lengths, caches open channels and memory mappings,
+ * and deletes a segment when told to. Whatever may wait for the disk runs on its {@link DiskThreads}. Thread-safe.
  *
  * <p>Interrupting a thread that reads a {@code FileChannel} closes it for everyone, and jobs are cancelled by
  * interruption. An asynchronous channel ignores interrupts; with a direct executor it reads on the calling thread.
@@ -51,14 +53,24 @@ final class SegmentFiles implements AutoCloseable {
     private final Path folder;
     private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
     private final LoadingCache<Integer, AsynchronousFileChannel> channels;
-    private final SegmentMappings mappings = new SegmentMappings();
-    private final DiskCalls calls = new DiskCalls();
-    private final DirectReads directReads =
-            new DirectReads(this::readUncached, Runtime.getRuntime().maxMemory() / 8, () -> System.nanoTime());
+    private final SegmentMappings mappings;
+    private final DiskCalls calls;
+    private final DiskThreads threads;
+    private final DirectReads directReads;
     private volatile boolean isClosed;
 
-    SegmentFiles(Path folder, int maxOpenFiles) throws IOException {
+    /**
+     * It knows no segment yet.
+     *
+     * @param shares among how many disks the node's buffers and mappings are divided
+     */
+    SegmentFiles(Path folder, DiskCalls calls, DiskThreads threads, int maxOpenFiles, int shares) {
         this.folder = folder;
+        this.calls = calls;
+        this.threads = threads;
+        this.mappings = new SegmentMappings(shares, advice -> threads.begin(() -> calls.run("read", 0, advice::run)));
+        this.directReads = new DirectReads(
+                this::readUncached, Runtime.getRuntime().maxMemory() / 8 / shares, () -> System.nanoTime());
         this.channels = CacheBuilder.newBuilder()
                 .maximumSize(maxOpenFiles)
                 .removalListener(SegmentFiles::closeRemoved)
@@ -71,15 +83,28 @@ final class SegmentFiles implements AutoCloseable {
                                 MoreExecutors.newDirectExecutorService());
                     }
                 });
-        DurableFiles.createFolder(folder);
-        try (Stream<Path> files = Files.list(folder)) {
-            for (Path file : files.toList()) {
-                Matcher name = NAME.matcher(file.getFileName().toString());
-                if (name.matches()) {
-                    lengths.put(Integer.parseInt(name.group(1)), Files.size(file));
-                }
+    }
+
+    /** The lengths of the segments that are in the folder now. The caller makes the calls. */
+    NavigableMap<Integer, Long> list() throws IOException {
+        NavigableMap<Integer, Long> found = new TreeMap<>();
+        for (Path file : calls.call("read", 0, () -> FileStatus.list(folder))) {
+            Matcher name = NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                found.put(Integer.parseInt(name.group(1)), calls.call("read", 0, () -> Files.size(file)));
             }
         }
+        return found;
+    }
+
+    DiskThreads threads() {
+        return threads;
+    }
+
+    /** For a disk that is lost. All who wait for it go on, and find its segments {@linkplain #wasDeleted deleted}. Never blocks. */
+    void abandon() {
+        threads.abandon();
+        directReads.abandon();
     }
 
     DiskCalls calls() {
@@ -103,33 +128,51 @@ final class SegmentFiles implements AutoCloseable {
         lengths.put(segment, length);
     }
 
-    /** Asks the disk for a segment's length, which is 0 if its file cannot be found. A fault may pass, so it is not noted. */
+    /** Asks the disk for a segment's length. */
+    long size(int segment) throws IOException {
+        return call("read", () -> Files.size(path(segment)));
+    }
+
+    /** As {@link #size}, but 0 if its file cannot be found, and the caller makes the call. A fault may pass, so it is not noted. */
     long measure(int segment) {
         try {
-            return Files.size(path(segment));
+            return calls.call("read", 0, () -> Files.size(path(segment)));
         } catch (IOException _) {
             return 0;
         }
     }
 
     /** Returns the segments whose files are gone or cut short behind our back, and stops reading them. */
-    Set<Integer> closeVanished() {
-        Set<Integer> vanished = lengths.entrySet().stream()
+    Set<Integer> closeVanished() throws IOException {
+        Set<Integer> vanished = threads.call(() -> lengths.entrySet().stream()
                 .filter(known -> measure(known.getKey()) < known.getValue())
                 .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toSet()));
         vanished.forEach(this::closeFile);
         return vanished;
     }
 
-    /** Leaves a mark beside a segment that has bytes which the index knows nothing of, so that it is never deleted. */
-    void keep(int segment) throws IOException {
-        Files.write(markOf(segment), new byte[0]);
-        DurableFiles.sync(folder);
+    boolean hasFolder() throws IOException {
+        return call("read", () -> Files.isDirectory(folder));
     }
 
+    /** Leaves a mark beside a segment that has bytes which the index knows nothing of, so that it is never deleted. */
+    void keep(int segment) throws IOException {
+        calls.run("write", 0, () -> Files.write(markOf(segment), new byte[0]));
+        calls.run("sync", 0, () -> DurableFiles.sync(folder));
+    }
+
+    /** Also if that cannot be told. */
     boolean isKept(int segment) {
-        return !Files.notExists(markOf(segment));
+        try {
+            return !call("read", () -> Files.notExists(markOf(segment)));
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    private <T> T call(String what, DiskCalls.Work<T> work) throws IOException {
+        return threads.call(() -> calls.call(what, 0, work));
     }
 
     private Path markOf(int segment) {
@@ -138,25 +181,32 @@ final class SegmentFiles implements AutoCloseable {
 
     /** As far as is known: the pieces of a file that shrinks behind our back are put in doubt instead. */
     boolean holds(RecordLocation location) {
-        return location.end() <= lengths.getOrDefault(location.segment(), 0L);
+        return !threads.isAbandoned() && location.end() <= lengths.getOrDefault(location.segment(), 0L);
     }
 
     /** Readers that are under way either finish or fail, and then see that it {@link #wasDeleted}. */
     void delete(int segment) throws IOException {
         lengths.remove(segment);
-        Files.deleteIfExists(path(segment));
+        var _ = call("write", () -> Files.deleteIfExists(path(segment)));
         closeFile(segment);
     }
 
     /** The next read opens it anew. */
     void closeFile(int segment) {
-        channels.invalidate(segment);
-        mappings.forget(segment);
+        try {
+            var _ = threads.call(() -> {
+                channels.invalidate(segment);
+                mappings.forget(segment);
+                return true;
+            });
+        } catch (IOException _) {
+            // Its disk is lost, and all its files are closed together.
+        }
     }
 
-    /** Whether a segment that once was here is gone by {@link #delete}, rather than behind our back. */
+    /** Whether a segment that once was here is gone by {@link #delete} or with its disk, rather than behind our back. */
     boolean wasDeleted(int segment) {
-        return !lengths.containsKey(segment);
+        return threads.isAbandoned() || !lengths.containsKey(segment);
     }
 
     /** Null if the segment cannot be mapped. It may not reach to the segment's very end. */
@@ -164,7 +214,15 @@ final class SegmentFiles implements AutoCloseable {
     SegmentMapping map(int segment) {
         long known = lengths.getOrDefault(segment, 0L);
         SegmentMapping mapping = mappings.find(segment, known);
-        return mapping == null && known > 0 ? mappings.open(segment, known, path(segment)) : mapping;
+        if (mapping != null || known == 0) {
+            return mapping;
+        }
+        try {
+            return call("read", () -> Optional.ofNullable(mappings.open(segment, known, path(segment))))
+                    .orElse(null);
+        } catch (IOException _) {
+            return null;
+        }
     }
 
     /** Waits until some bytes are in the page cache, and returns whether they can be read through the mapping. */
@@ -200,49 +258,59 @@ final class SegmentFiles implements AutoCloseable {
 
     /** Opening the file costs little beside so long a read, and leaves nothing to close when it is deleted. */
     private int readUncached(int segment, ByteBuffer buffer, long offset) throws IOException {
-        DiskCalls.Call call = calls.begin("read", buffer.remaining());
-        try (var channel = AsynchronousFileChannel.open(
-                path(segment),
-                Set.of(StandardOpenOption.READ, DirectIo.OPTION),
-                MoreExecutors.newDirectExecutorService())) {
-            return requireNonNull(Futures.getDone(channel.read(buffer, offset)));
-        } catch (ExecutionException e) {
-            throw new IOException(e.getCause());
-        } finally {
-            calls.end(call);
-        }
-    }
-
-    /** Only for a segment that is being scanned, since it takes a mapping. */
-    private void request(int segment, long offset, long length) {
-        SegmentMapping mapping = mappings.find(segment, 0);
-        if (mapping != null) {
-            mapping.request(offset, length);
-        }
+        return calls.call("read", buffer.remaining(), () -> {
+            try (var channel = AsynchronousFileChannel.open(
+                    path(segment),
+                    Set.of(StandardOpenOption.READ, DirectIo.OPTION),
+                    MoreExecutors.newDirectExecutorService())) {
+                return requireNonNull(Futures.getDone(channel.read(buffer, offset)));
+            } catch (ExecutionException e) {
+                throw new IOException(e.getCause());
+            }
+        });
     }
 
     private void cache(int segment, long offset, long length) {
         try {
-            for (long done = 0; done < length; ) {
-                int count = readSome(
-                        segment, WASTE.slice(0, (int) Math.min(length - done, WASTE.capacity())), offset + done);
-                if (count <= 0) {
-                    return;
+            var _ = threads.call(() -> {
+                for (long done = 0; done < length; ) {
+                    int count = readSome(
+                            segment, WASTE.slice(0, (int) Math.min(length - done, WASTE.capacity())), offset + done);
+                    if (count <= 0) {
+                        return false;
+                    }
+                    done += count;
                 }
-                done += count;
-            }
+                return true;
+            });
         } catch (IOException _) {
             // Whoever needs those bytes reads them next, and learns what is the matter.
         }
     }
 
     byte[] read(int segment, long offset, int length) throws IOException {
-        return read(segment, offset, length, new byte[length]);
+        return threads.call(() -> readHere(segment, offset, length, new byte[length]));
     }
 
-    /** Fills the start of an array, and returns that array. */
-    byte[] read(int segment, long offset, int length, byte[] bytes) throws IOException {
-        request(segment, offset, length);
+    /** Fills the start of an array. */
+    void read(int segment, long offset, int length, byte[] into) throws IOException {
+        if (threads == DiskThreads.NONE) {
+            var _ = readHere(segment, offset, length, into);
+            return;
+        }
+        SegmentMapping mapping = mappings.find(segment, 0);
+        if (mapping == null || !mapping.isInMemory(offset, length) || !mapping.copy(offset, length, into)) {
+            // Not into the caller's array, which a read that hung could overwrite long after.
+            System.arraycopy(read(segment, offset, length), 0, into, 0, length);
+        }
+    }
+
+    private byte[] readHere(int segment, long offset, int length, byte[] bytes) throws IOException {
+        // Only for a segment that is being scanned, since it takes a mapping.
+        SegmentMapping mapping = mappings.find(segment, 0);
+        if (mapping != null) {
+            calls.run("read", length, () -> mapping.request(offset, length));
+        }
         for (int done = 0; done < length; ) {
             ByteBuffer slice = ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_READ_BYTES));
             int count = readSome(segment, slice, offset + done);
@@ -267,16 +335,18 @@ final class SegmentFiles implements AutoCloseable {
         if (isClosed) {
             throw DiskPieceStore.closed();
         }
-        DiskCalls.Call call = calls.begin("read", buffer.remaining());
         try {
-            return requireNonNull(Futures.getDone(channels.get(segment).read(buffer, offset)));
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof ClosedChannelException) {
-                return 0;
-            }
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+            return calls.call("read", buffer.remaining(), () -> {
+                try {
+                    return requireNonNull(Futures.getDone(channels.get(segment).read(buffer, offset)));
+                } catch (ExecutionException e) {
+                    if (e.getCause() instanceof ClosedChannelException) {
+                        return 0;
+                    }
+                    throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+                }
+            });
         } finally {
-            calls.end(call);
             if (wasDeleted(segment)) {
                 // This read may have opened it just before it went, and an open file keeps its space.
                 channels.invalidate(segment);

@@ -28,7 +28,7 @@ final class SegmentInventory implements AutoCloseable {
     private static final long BYTES_TO_REOPEN = 2 << 20;
 
     private final Path folder;
-    private final SegmentFiles segments;
+    private final Volumes volumes;
     private final FreeSpace freeSpace;
     private final Map<Integer, Long> liveBytes = new ConcurrentHashMap<>();
     private final TileSizes sizes = new TileSizes();
@@ -38,21 +38,21 @@ final class SegmentInventory implements AutoCloseable {
 
     private volatile @Nullable IndexFailure failure;
 
-    SegmentInventory(Path folder, SegmentFiles segments, FreeSpace freeSpace) {
+    SegmentInventory(Path folder, Volumes volumes, FreeSpace freeSpace) {
         this.folder = folder;
-        this.segments = segments;
+        this.volumes = volumes;
         this.freeSpace = freeSpace;
     }
 
     /**
-     * Opens the index anew, and catches up with the segments: all of them, if it proves corrupt. Returns the highest
-     * segment number ever used.
+     * Opens the index anew, and catches up with the segments in the store's own folder: all of them, if it proves corrupt.
+     * As {@link IndexRecovery#run}, it returns the highest segment number ever used.
      */
-    int load() throws IOException {
+    int load(int used) throws IOException {
         close();
         PieceIndex opened = PieceIndex.open(folder);
         try {
-            int highest = new IndexRecovery(segments, opened).run();
+            int highest = new IndexRecovery(volumes.home().files(), opened).run(used);
             liveBytes.clear();
             sizes.clear();
             opened.scan(new byte[0], (key, location) -> {
@@ -97,7 +97,7 @@ final class SegmentInventory implements AutoCloseable {
 
     private Optional<PieceIndex.Entry> heldEntry(byte[] key) {
         Optional<PieceIndex.Entry> found = entry(key);
-        while (found.isPresent() && !segments.holds(found.get().location())) {
+        while (found.isPresent() && !volumes.holds(found.get().location())) {
             // A rewrite may have moved the piece, and deleted its segment, between the two looks.
             Optional<PieceIndex.Entry> again = entry(key);
             found = again.equals(found) ? Optional.empty() : again;
@@ -127,14 +127,48 @@ final class SegmentInventory implements AutoCloseable {
         return liveBytes.getOrDefault(segment, 0L);
     }
 
+    long liveBytes(Volume volume) {
+        return volume.files().lengths().keySet().stream()
+                .mapToLong(this::liveBytes)
+                .sum();
+    }
+
     /** The records must be synced, and later than all that came before. */
-    @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole key, only to compare keys by content.
     void add(List<RecordHeader> records) {
+        add(records, open -> open.add(records));
+    }
+
+    /** As {@link PieceIndex#addListed}. */
+    void addListed(List<RecordHeader> records, Map<Integer, Long> indexedLengths) {
+        add(records, open -> open.addListed(records, indexedLengths));
+    }
+
+    long indexedLength(int segment) {
+        return call(open -> open.indexedLength(segment));
+    }
+
+    /** As {@link PieceIndex#diskOf}. */
+    Optional<String> diskOf(int segment) {
+        return call(open -> open.diskOf(segment));
+    }
+
+    /** Before any of the segment's records is added. */
+    void noteDisk(int segment, Volume volume) {
+        run(open -> open.noteDisk(segment, volume.name()));
+    }
+
+    /** For a listed disk's segment that has been deleted. Any thread may call it. */
+    void forgetSegment(int segment) {
+        run(open -> open.forgetSegment(segment));
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole key, only to compare keys by content.
+    private void add(List<RecordHeader> records, Consumer<PieceIndex> change) {
         Map<ByteBuffer, RecordLocation> latest = new HashMap<>();
         records.forEach(record -> latest.put(ByteBuffer.wrap(record.key()), record.location()));
         Map<ByteBuffer, RecordLocation> replaced = new HashMap<>();
         latest.keySet().forEach(key -> location(key.array()).ifPresent(old -> replaced.put(key, old)));
-        run(open -> open.add(records));
+        run(change);
         latest.forEach((key, location) -> count(key.array(), location, 1));
         replaced.forEach((key, location) -> count(key.array(), location, -1));
     }
@@ -185,7 +219,8 @@ final class SegmentInventory implements AutoCloseable {
         }
     }
 
-    private Optional<RecordLocation> location(byte[] key) {
+    /** Where the index points, even if that segment is gone. */
+    Optional<RecordLocation> location(byte[] key) {
         return entry(key).map(PieceIndex.Entry::location);
     }
 

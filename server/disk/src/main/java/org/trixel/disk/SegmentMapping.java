@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 
 /**
  * A read-only memory mapping of a segment file, up to the length that the file had when it was mapped. It is only a
@@ -19,8 +20,10 @@ import java.nio.file.Path;
 final class SegmentMapping implements AutoCloseable {
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
+    private final Executor adviser;
 
-    SegmentMapping(Path file, long length) throws IOException {
+    SegmentMapping(Path file, long length, Executor adviser) throws IOException {
+        this.adviser = adviser;
         try (FileChannel channel = FileChannel.open(file)) {
             bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, length, arena);
         }
@@ -51,7 +54,7 @@ final class SegmentMapping implements AutoCloseable {
         }
         if (reaches(offset + length)) {
             DiskWaits.note();
-            request(offset, length);
+            adviser.execute(() -> request(offset, length));
         }
         return false;
     }

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A bounded LRU cache of the {@link SegmentMapping}s of the segments that were last scanned. Thread-safe. */
@@ -17,13 +18,23 @@ final class SegmentMappings implements AutoCloseable {
     /** Closing a mapping stops every thread for a moment, so a growing segment is not mapped again for each put. */
     private static final long MIN_GROWTH = 4 << 20;
 
-    private final Cache<Integer, SegmentMapping> bySegment = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(MAX_KIBIBYTES)
-            .<Integer, SegmentMapping>weigher((_, mapping) -> (int) Math.max(MIN_KIBIBYTES, mapping.length() >> 10))
-            .removalListener(removed -> removed.getValue().close())
-            .build();
+    private final Cache<Integer, SegmentMapping> bySegment;
+    private final Executor adviser;
     private boolean isClosed;
+
+    /**
+     * @param shares among how many disks the node's mappings are divided
+     * @param adviser asks the kernel to read ahead, which may wait for the disk
+     */
+    SegmentMappings(int shares, Executor adviser) {
+        this.adviser = adviser;
+        bySegment = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(MAX_KIBIBYTES / shares)
+                .<Integer, SegmentMapping>weigher((_, mapping) -> (int) Math.max(MIN_KIBIBYTES, mapping.length() >> 10))
+                .removalListener(removed -> removed.getValue().close())
+                .build();
+    }
 
     /** Null if there is none, or the segment has outgrown it. It may not reach to the segment's very end. */
     @Nullable
@@ -37,7 +48,7 @@ final class SegmentMappings implements AutoCloseable {
         SegmentMapping mapping = find(segment, length);
         if (mapping == null && !isClosed) {
             try {
-                mapping = new SegmentMapping(file, length);
+                mapping = new SegmentMapping(file, length, adviser);
                 bySegment.put(segment, mapping);
             } catch (IOException e) {
                 return null;

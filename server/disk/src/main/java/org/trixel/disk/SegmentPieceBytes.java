@@ -16,18 +16,18 @@ import org.trixel.piece.codec.Corruption;
  * <p>Each read is a system call. A scan reads its blocks through {@link MappedRange}s or {@link DirectRange}s instead.
  */
 final class SegmentPieceBytes implements PieceBytes {
-    private final SegmentFiles segments;
+    private final Volumes volumes;
     private final SegmentInventory inventory;
     private volatile RecordHeader latest;
 
-    private SegmentPieceBytes(SegmentFiles segments, SegmentInventory inventory, RecordHeader record) {
-        this.segments = segments;
+    private SegmentPieceBytes(Volumes volumes, SegmentInventory inventory, RecordHeader record) {
+        this.volumes = volumes;
         this.inventory = inventory;
         this.latest = record;
     }
 
-    static Optional<PieceBytes> open(SegmentFiles segments, SegmentInventory inventory, byte[] key) {
-        return locate(segments, inventory, key).map(record -> new SegmentPieceBytes(segments, inventory, record));
+    static Optional<PieceBytes> open(Volumes volumes, SegmentInventory inventory, byte[] key) {
+        return locate(volumes, inventory, key).map(record -> new SegmentPieceBytes(volumes, inventory, record));
     }
 
     @Override
@@ -41,11 +41,11 @@ final class SegmentPieceBytes implements PieceBytes {
         while (true) {
             RecordHeader record = latest;
             RecordLocation location = record.location();
-            if (readUnlessMoved(segments, location, RecordHeader.BYTES + offset, length, into)) {
+            if (readUnlessMoved(volumes, location, RecordHeader.BYTES + offset, length, into)) {
                 return;
             }
             // A halo supplement that was built again may have the same cells in another order.
-            latest = locate(segments, inventory, record.key())
+            latest = locate(volumes, inventory, record.key())
                     .filter(moved -> moved.pieceChecksum() == record.pieceChecksum()
                             && moved.location().length() == location.length())
                     .orElseThrow(() ->
@@ -57,6 +57,7 @@ final class SegmentPieceBytes implements PieceBytes {
     public PieceBytes prefetch(int offset, int length) {
         Objects.checkFromIndexSize(offset, length, length());
         RecordLocation location = latest.location();
+        SegmentFiles segments = volumes.filesOf(location.segment());
         SegmentMapping mapping = segments.map(location.segment());
         return mapping == null ? this : new MappedRange(this, segments, mapping, location, offset, length);
     }
@@ -65,30 +66,33 @@ final class SegmentPieceBytes implements PieceBytes {
     public PieceBytes prefetchOnce(int offset, int length) {
         Objects.checkFromIndexSize(offset, length, length());
         RecordLocation location = latest.location();
-        DirectReads.Read read = segments.readDirectly(location.segment(), location.pieceOffset() + offset, length);
+        DirectReads.Read read = volumes.filesOf(location.segment())
+                .readDirectly(location.segment(), location.pieceOffset() + offset, length);
         return read == null
                 ? prefetch(offset, length)
                 : new DirectRange(this, read, location.pieceOffset(), offset, length);
     }
 
     /** Checks that the record there is the one meant: another piece's checksums would be just as good. */
-    private static Optional<RecordHeader> locate(SegmentFiles segments, SegmentInventory inventory, byte[] key) {
+    private static Optional<RecordHeader> locate(Volumes volumes, SegmentInventory inventory, byte[] key) {
         for (Optional<RecordLocation> found = inventory.find(key); found.isPresent(); found = inventory.find(key)) {
             RecordLocation location = found.get();
             byte[] header = new byte[RecordHeader.BYTES];
-            if (readUnlessMoved(segments, location, 0, header.length, header)) {
+            if (readUnlessMoved(volumes, location, 0, header.length, header)) {
                 return Optional.of(RecordHeader.decode(header, location.segment(), location.offset())
                         .filter(record -> Arrays.equals(record.key(), key)
                                 && record.location().equals(location))
-                        .orElseThrow(() -> corruption(segments, location, "its record is not there")));
+                        .orElseThrow(() ->
+                                corruption(volumes.filesOf(location.segment()), location, "its record is not there")));
             }
         }
         return Optional.empty();
     }
 
-    /** A segment that the store itself has deleted is not corrupt: to say so would put the moved piece in doubt. */
+    /** A segment that the store itself has deleted, or has lost with its disk, is not corrupt: to say so would put the moved piece in doubt. */
     private static boolean readUnlessMoved(
-            SegmentFiles segments, RecordLocation location, long offset, int length, byte[] into) {
+            Volumes volumes, RecordLocation location, long offset, int length, byte[] into) {
+        SegmentFiles segments = volumes.filesOf(location.segment());
         try {
             segments.read(location.segment(), location.offset() + offset, length, into);
             return true;

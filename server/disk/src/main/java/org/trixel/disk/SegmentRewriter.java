@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * The segment cleaner of the log-structured store. It reclaims the space of <i>dead</i> records, those that were
@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * crash at any step leaves each piece in one place or in both. A file is never deleted while it has a live record, even
  * a corrupt one. For one thread at a time.
  */
-final class SegmentRewriter {
+final class SegmentRewriter implements DiskLeveller.Mover {
     /** A segment is rewritten once this share of it is dead, so at most three bytes are copied for each one freed. */
     private static final int DEAD_SHARE = 4;
 
@@ -29,9 +29,8 @@ final class SegmentRewriter {
     /** Puts take their turns in between. */
     private static final int BYTES_PER_STEP = 4 << 20;
 
-    private final SegmentFiles segments;
+    private final Volumes volumes;
     private final SegmentInventory inventory;
-    private final FreeSpace freeSpace;
     private final GroupCommitQueue queue;
     private final PieceAppender appender;
     private final Runnable onLoss;
@@ -43,15 +42,13 @@ final class SegmentRewriter {
     private Set<Integer> vanished = Set.of();
 
     SegmentRewriter(
-            SegmentFiles segments,
+            Volumes volumes,
             SegmentInventory inventory,
-            FreeSpace freeSpace,
             GroupCommitQueue queue,
             PieceAppender appender,
             Runnable onLoss) {
-        this.segments = segments;
+        this.volumes = volumes;
         this.inventory = inventory;
-        this.freeSpace = freeSpace;
         this.queue = queue;
         this.appender = appender;
         this.onLoss = onLoss;
@@ -70,21 +67,22 @@ final class SegmentRewriter {
      */
     void run(boolean isThorough) throws IOException {
         noteVanishedFiles();
-        Threshold threshold = freeSpace.fitsPieces(0)
-                ? new Threshold(DEAD_SHARE, isThorough ? freeSpace.cheapRewriteBytes() : 0)
-                : new Threshold(DEAD_SHARE_WHEN_FULL, freeSpace.cheapRewriteBytes());
-        Map<Integer, Long> wasteful = new TreeMap<>();
-        segments.lengths().keySet().stream()
-                .filter(segment -> isWasteful(segment, threshold))
-                .forEach(segment -> wasteful.put(segment, inventory.liveBytes(segment)));
         IOException failure = null;
-        for (int segment : wasteful.keySet().stream()
-                .sorted(Comparator.comparing(wasteful::get))
-                .toList()) {
-            try {
-                rewriteIfWasteful(segment, threshold);
-            } catch (IOException e) {
-                failure = e;
+        for (Volume volume : volumes.all()) {
+            Threshold threshold = thresholdOf(volume.room().freeSpace(), isThorough);
+            Map<Integer, Long> wasteful = new TreeMap<>();
+            volume.files().lengths().keySet().stream()
+                    .filter(segment -> isWasteful(volume, segment, threshold))
+                    .forEach(segment -> wasteful.put(segment, inventory.liveBytes(segment)));
+            for (int segment : wasteful.keySet().stream()
+                    .sorted(Comparator.comparing(wasteful::get))
+                    .toList()) {
+                try {
+                    rewriteIf(
+                            () -> isWasteful(volume, segment, threshold), volume, segment, PieceDealer.inPlace(volume));
+                } catch (IOException e) {
+                    failure = volume.isLost() ? failure : e;
+                }
             }
         }
         if (failure != null) {
@@ -92,9 +90,38 @@ final class SegmentRewriter {
         }
     }
 
+    private static Threshold thresholdOf(FreeSpace freeSpace, boolean isThorough) {
+        return freeSpace.fitsPieces(0)
+                ? new Threshold(DEAD_SHARE, isThorough ? freeSpace.cheapRewriteBytes() : 0)
+                : new Threshold(DEAD_SHARE_WHEN_FULL, freeSpace.cheapRewriteBytes());
+    }
+
+    @Override
+    public boolean canMove(Volume volume, int segment) {
+        return isWhole(segment) && !volume.files().isKept(segment);
+    }
+
+    @Override
+    public void move(Volume volume, int segment, PieceDealer dealer) throws IOException {
+        rewriteIf(() -> true, volume, segment, dealer);
+    }
+
     /** A file that was deleted behind our back would go on being read, until the node next starts. */
     private void noteVanishedFiles() throws IOException {
-        Set<Integer> now = segments.closeVanished();
+        Set<Integer> now = new HashSet<>();
+        for (Volume volume : volumes.all()) {
+            try {
+                Set<Integer> gone = volume.files().closeVanished();
+                // If a whole disk has gone, its probe is about to say so, which needs no walk through the index.
+                if (volume.equals(volumes.home())
+                        || gone.isEmpty()
+                        || volume.files().hasFolder()) {
+                    now.addAll(gone);
+                }
+            } catch (IOException _) {
+                // Its disk is lost.
+            }
+        }
         doubtAllIn(Sets.difference(now, vanished));
         vanished = now;
     }
@@ -106,64 +133,76 @@ final class SegmentRewriter {
         }
     }
 
-    private boolean isWasteful(int segment, Threshold threshold) {
-        long live = inventory.liveBytes(segment);
-        long dead = segments.lengths().getOrDefault(segment, 0L) - live;
-        boolean isWorthIt = dead * threshold.deadShare() >= dead + live || (dead > 0 && live <= threshold.cheapBytes());
-        boolean canMove = !damaged.contains(segment) && !vanished.contains(segment) && freeSpace.fitsRewrite(live);
-        return (live == 0 || (isWorthIt && canMove)) && !segments.isKept(segment);
+    private boolean isWhole(int segment) {
+        return !damaged.contains(segment) && !vanished.contains(segment);
     }
 
-    private void rewriteIfWasteful(int segment, Threshold threshold) throws IOException {
-        if (!queue.call(() -> closeIfWasteful(segment, threshold))) {
+    private boolean isWasteful(Volume volume, int segment, Threshold threshold) {
+        long live = inventory.liveBytes(segment);
+        long dead = volume.files().lengths().getOrDefault(segment, 0L) - live;
+        boolean isWorthIt = dead * threshold.deadShare() >= dead + live || (dead > 0 && live <= threshold.cheapBytes());
+        return (live == 0 || (isWorthIt && canRewrite(volume, segment, live)))
+                && !volume.files().isKept(segment);
+    }
+
+    private boolean canRewrite(Volume volume, int segment, long live) {
+        return isWhole(segment)
+                && (!volumes.areListed() || volumes.working().contains(volume))
+                && volume.room().freeSpace().fitsRewrite(live);
+    }
+
+    private void rewriteIf(BooleanSupplier isDue, Volume volume, int segment, PieceDealer dealer) throws IOException {
+        if (!queue.call(() -> closeIf(isDue, volume, segment))) {
             return;
         }
         if (inventory.liveBytes(segment) > 0) {
-            moveLiveRecords(segment);
+            moveLiveRecords(volume.files(), segment, dealer);
         }
         if (inventory.liveBytes(segment) > 0) {
             doubtAllIn(Set.of(segment));
             damaged.add(segment);
         } else {
-            segments.delete(segment);
+            volume.files().delete(segment);
             damaged.remove(segment);
+            if (!volume.equals(volumes.home())) {
+                inventory.forgetSegment(segment);
+            }
         }
     }
 
     /** On the writing thread, since to any other the records that are synced but not yet indexed look dead. */
-    private boolean closeIfWasteful(int segment, Threshold threshold) throws IOException {
+    private boolean closeIf(BooleanSupplier isDue, Volume volume, int segment) throws IOException {
         inventory.checkLoaded();
-        boolean wasteful = isWasteful(segment, threshold);
-        if (wasteful) {
-            appender.leave(segment);
+        boolean due = isDue.getAsBoolean();
+        if (due) {
+            appender.leave(volume, segment);
         }
-        return wasteful;
+        return due;
     }
 
-    private void moveLiveRecords(int segment) throws IOException {
+    private void moveLiveRecords(SegmentFiles segments, int segment, PieceDealer dealer) throws IOException {
         Map<RecordHeader, byte[]> step = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
-        new SegmentScanner(segments, segment, Files.size(segments.path(segment)))
-                .scan(0, inventory::pointsTo, (record, piece) -> {
-                    step.put(record, piece);
-                    if (bytes.addAndGet(piece.length) >= BYTES_PER_STEP) {
-                        move(Map.copyOf(step));
-                        step.clear();
-                        bytes.set(0);
-                    }
-                });
-        move(step);
+        new SegmentScanner(segments, segment, segments.size(segment)).scan(0, inventory::pointsTo, (record, piece) -> {
+            step.put(record, piece);
+            if (bytes.addAndGet(piece.length) >= BYTES_PER_STEP) {
+                move(Map.copyOf(step), dealer);
+                step.clear();
+                bytes.set(0);
+            }
+        });
+        move(step, dealer);
     }
 
-    private void move(Map<RecordHeader, byte[]> records) throws IOException {
-        if (queue.call(() -> appendLive(records))) {
+    private void move(Map<RecordHeader, byte[]> records, PieceDealer dealer) throws IOException {
+        if (queue.call(() -> appendLive(records, dealer))) {
             // Repair may have looked in the moment before a piece was put in doubt again.
             onLoss.run();
         }
     }
 
     /** Returns whether any was in doubt. It stays so, since a piece that is not understood may have a sound record. */
-    private boolean appendLive(Map<RecordHeader, byte[]> records) throws IOException {
+    private boolean appendLive(Map<RecordHeader, byte[]> records, PieceDealer dealer) throws IOException {
         List<RecordHeader> live = records.keySet().stream()
                 // One that was removed or put again since it was read must not come back.
                 .filter(inventory::pointsTo)
@@ -172,9 +211,12 @@ final class SegmentRewriter {
         List<RecordHeader> inDoubt = live.stream()
                 .filter(record -> !inventory.hasUndoubted(record.key()))
                 .toList();
-        appender.append(live.stream()
-                .map(record -> Map.entry(PieceKeyCodec.decode(record.key()), requireNonNull(records.get(record))))
-                .toList());
+        appender.append(
+                live.stream()
+                        .map(record ->
+                                Map.entry(PieceKeyCodec.decode(record.key()), requireNonNull(records.get(record))))
+                        .toList(),
+                dealer);
         inDoubt.forEach(record -> inventory.mark(record.key(), /* isInDoubt= */ true));
         return !inDoubt.isEmpty();
     }

@@ -27,18 +27,26 @@ final class SegmentWriter {
         FileChannel create(Path file) throws IOException;
     }
 
+    /** Gives each new segment a number that is higher than any before. */
+    interface Numbers {
+        int next() throws IOException;
+    }
+
     private final SegmentFiles segments;
     private final Disk disk;
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
+    private final Numbers numbers;
+
+    /** Allocated at the first write, since a failed disk gets a new writer at each try. */
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     private @Nullable FileChannel channel;
     private int segment;
     private long syncedLength;
 
-    SegmentWriter(SegmentFiles segments, Disk disk, int lastUsedSegment) {
+    SegmentWriter(SegmentFiles segments, Disk disk, Numbers numbers) {
         this.segments = segments;
         this.disk = disk;
-        this.segment = lastUsedSegment;
+        this.numbers = numbers;
     }
 
     /** The number of the segment that is being written, or was last. */
@@ -73,7 +81,7 @@ final class SegmentWriter {
         channel = null;
         syncedLength = 0;
         if (file != null) {
-            file.close();
+            segments.calls().run("write", 0, file::close);
         }
     }
 
@@ -83,8 +91,9 @@ final class SegmentWriter {
             closeSegment();
         }
         if (channel == null) {
-            channel = disk.create(segments.path(++segment));
-            DurableFiles.sync(segments.folder());
+            segment = numbers.next();
+            channel = segments.calls().call("write", 0, () -> disk.create(segments.path(segment)));
+            segments.calls().run("sync", 0, () -> DurableFiles.sync(segments.folder()));
         }
         return channel;
     }
@@ -92,7 +101,7 @@ final class SegmentWriter {
     private List<RecordHeader> write(FileChannel file, List<Map.Entry<PieceKey, byte[]>> pieces) throws IOException {
         List<RecordHeader> headers = new ArrayList<>(pieces.size());
         long offset = syncedLength;
-        buffer.clear();
+        buffer = buffer.isDirect() ? buffer.clear() : ByteBuffer.allocateDirect(1 << 20);
         for (Map.Entry<PieceKey, byte[]> entry : pieces) {
             byte[] piece = entry.getValue();
             RecordLocation location = new RecordLocation(segment, offset, piece.length);
@@ -129,9 +138,9 @@ final class SegmentWriter {
     private void abandon(Throwable failure) {
         try (FileChannel file = channel) {
             if (file != null && syncedLength == 0) {
-                Files.delete(segments.path(segment));
+                segments.calls().run("write", 0, () -> Files.delete(segments.path(segment)));
             } else if (file != null) {
-                file.truncate(syncedLength);
+                segments.calls().run("write", 0, () -> file.truncate(syncedLength));
             }
         } catch (IOException e) {
             failure.addSuppressed(e);

@@ -141,7 +141,7 @@ class DirectReadsTest {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             store.put(Map.of(key(0), piece, key(1), piece));
             PieceBytes stored = store.open(key(0)).orElseThrow();
-            evict();
+            evict(segmentsIn(folder).getFirst());
             int start = piece.length - (2 << 20);
             PieceBytes range = stored.prefetchOnce(start, 2 << 20);
             assumeTrue(range instanceof DirectRange, "This file system keeps all in memory");
@@ -178,8 +178,7 @@ class DirectReadsTest {
     }
 
     /** A direct write takes its pages out of the cache. */
-    private void evict() throws IOException {
-        Path segment = segmentsIn(folder).getFirst();
+    static void evict(Path segment) throws IOException {
         byte[] bytes = Files.readAllBytes(segment);
         int length = bytes.length & -4096;
         try (Arena arena = Arena.ofConfined();

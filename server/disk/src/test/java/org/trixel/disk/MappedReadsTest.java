@@ -56,7 +56,7 @@ class MappedReadsTest {
     @Test
     void noFaultOfACompiledCopyGoesUnnoticed() throws IOException {
         Path path = Files.write(folder.resolve("file"), piece);
-        try (SegmentMapping mapping = new SegmentMapping(path, piece.length);
+        try (SegmentMapping mapping = new SegmentMapping(path, piece.length, Runnable::run);
                 FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
             file.truncate(1 << 20);
             for (int i = 0; i < 6_000_000; i++) {

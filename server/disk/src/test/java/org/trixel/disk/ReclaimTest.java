@@ -443,7 +443,7 @@ class ReclaimTest {
                 .sum();
     }
 
-    private static void overwrite(Path file, long offset) throws IOException {
+    static void overwrite(Path file, long offset) throws IOException {
         try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
             bytes.seek(offset);
             bytes.writeLong(0x1234_5678_9abc_def0L);

@@ -10,9 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -26,20 +24,14 @@ import org.trixel.node.scheduler.PeriodicTask;
  * while it gives errors. So that an idle node notices too, this syncs a small file every second, its <em>probe</em>.
  *
  * <p>The node does not exit, since a stall may strike all nodes at once, and pass. It takes no calls
- * ({@link DiskFence}) and does not vote for as long as the fault lasts. Thread-safe.
+ * ({@link DiskFence}) and does not vote for as long as the fault lasts. This is for the node's own folder: the store
+ * watches each listed disk apart, and does without one that fails. Thread-safe.
  */
 final class DiskWatchdog implements AutoCloseable {
-    /** Ten seconds or more. Looks are counted, not timed, so that a paused or starved process does not blame its disk. */
-    static final int MAX_LOOKS = 20;
-
     static final int MAX_ERRORS_IN_A_ROW = 5;
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
-    private static final Duration LOOK_PAUSE = Duration.ofMillis(500);
     private static final Duration PROBE_PAUSE = Duration.ofSeconds(1);
-
-    /** A large sync gets longer, as on a disk that writes a megabyte a second. */
-    private static final int BYTES_PER_LOOK = 512 << 10;
 
     private static final int PROBE_BYTES = 4096;
 
@@ -51,7 +43,6 @@ final class DiskWatchdog implements AutoCloseable {
     private final DiskCalls.Action storeCheck;
     private final AtomicInteger errorsInARow = new AtomicInteger();
     private List<PeriodicTask> tasks = List.of();
-    private Map<DiskCalls.Call, Integer> looks = Map.of();
     private volatile @Nullable FileChannel probe;
     private volatile String lastError = "";
     private volatile Optional<String> fault = Optional.empty();
@@ -66,7 +57,7 @@ final class DiskWatchdog implements AutoCloseable {
     DiskWatchdog start() {
         tasks = List.of(
                 new PeriodicTask("disk-probe", PROBE_PAUSE, this::probe),
-                new PeriodicTask("disk-watchdog", LOOK_PAUSE, this::look));
+                new PeriodicTask("disk-watchdog", DiskCalls.LOOK_PAUSE, this::look));
         return this;
     }
 
@@ -97,14 +88,8 @@ final class DiskWatchdog implements AutoCloseable {
 
     /** Never touches the disk before it has given its verdict: the log may be there too. For one thread. */
     void look() {
-        Map<DiskCalls.Call, Integer> next = new HashMap<>();
-        calls.underWay().forEach(call -> next.put(call, looks.getOrDefault(call, 0) + 1));
-        looks = next;
         boolean hadFailed = fault.isPresent();
-        fault = next.entrySet().stream()
-                .filter(seen -> seen.getValue() > MAX_LOOKS + seen.getKey().bytes() / BYTES_PER_LOOK)
-                .findAny()
-                .map(seen -> "a %s hangs".formatted(seen.getKey().what()))
+        fault = calls.look()
                 .or(() -> errorsInARow.get() < MAX_ERRORS_IN_A_ROW
                         ? Optional.empty()
                         : Optional.of("it gives errors (%s)".formatted(lastError)));

@@ -17,6 +17,7 @@ import org.trixel.catalog.migration.FolderMigration;
 import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
+import org.trixel.disk.ListedDisks;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Authenticator;
 import org.trixel.node.auth.Permissions;
@@ -94,7 +95,9 @@ public final class Node implements AutoCloseable {
         BallastFiles ballast = own(new BallastFiles(dir));
         RpcRoutes routes = new RpcRoutes();
 
-        DiskPieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
+        Path origin = dir.resolve("origin");
+        DiskPieceStore store =
+                own(DiskPieceStore.open(dir.resolve("pieces"), new ListedDisks(self.name(), config.disks(), origin)));
         DiskWatchdog watchdog = own(new DiskWatchdog(dir, store.calls(), store::retryFailedReload).start());
         Revocations revocations = Revocations.beside(config.credentials());
         Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials(), revocations));
@@ -105,7 +108,7 @@ public final class Node implements AutoCloseable {
                 self,
                 dir.resolve(CATALOG_FOLDER),
                 permit,
-                new HeldPieces(store.ingests().findAny().isPresent(), dir.resolve("origin")),
+                new HeldPieces(store.ingests().findAny().isPresent(), origin),
                 config.credentials(),
                 revocations,
                 config.listen(),
@@ -114,6 +117,7 @@ public final class Node implements AutoCloseable {
                 () -> watchdog.fault().isPresent(),
                 stopped::completeExceptionally));
         network.follow(catalog.view());
+        network.followRepairRate(() -> catalog.members().healing().getRepairMbit());
         network.shutOut(revocations::contains);
         WanScheduler wanScheduler = own(new WanScheduler(catalog.view()::federation, self, dialer));
         network.use(wanScheduler);

@@ -7,10 +7,14 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -35,8 +39,10 @@ import org.trixel.protocol.security.TokenHashes;
  * One node's configuration, as read from its YAML file. {@code docs/operations/operations.md} describes the file.
  *
  * @param dir where the node keeps its data, and nothing else
+ * @param disks the folders that share its pieces. If there are none, those lie in {@code dir} too.
  * @param listen the address that the node binds
- * @param repairMbit how much repair traffic the node's whole site may send to one other site, in Mbit/s
+ * @param repairMbit how much repair traffic the node's whole site may send to one other site, in Mbit/s, unless the
+ *     catalog has a rate
  * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
  * @param initialRetention is proposed to the catalog if nobody has set a retention yet; from then on the catalog
  *     decides
@@ -47,6 +53,7 @@ import org.trixel.protocol.security.TokenHashes;
 public record NodeConfig(
         String name,
         Path dir,
+        List<Path> disks,
         String listen,
         SeedMembers members,
         NodeCredentials credentials,
@@ -72,6 +79,7 @@ public record NodeConfig(
     record File(
             String name,
             String dir,
+            @Nullable List<String> disks,
             @Nullable String listen,
             String authority,
             String certificate,
@@ -88,8 +96,10 @@ public record NodeConfig(
             @Nullable String keepJobs,
             boolean allowSmall,
             List<Member> nodes,
+            @Nullable Map<String, String> racks,
             @Nullable List<Member> joined,
             @Nullable Double weight,
+            @Nullable String rack,
             @Nullable Integer httpPort,
             @Nullable String httpCertificate,
             @Nullable String httpKey,
@@ -112,8 +122,20 @@ public record NodeConfig(
         if (all.stream().map(Member::name).distinct().count() < all.size()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Two of 'nodes' have the same name. Give each its own.");
         }
+        if (!members.settings().rack().isEmpty()
+                && members.initialMembers().find(name).isPresent()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'rack' is for a node that has yet to join. Remove it, and run 'trixel member rack %s RACK'.",
+                    name);
+        }
         if (!(repairMbit > 0)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'repair_mbit' must be above 0, not %s.", repairMbit);
+        }
+        if (disks.stream()
+                .anyMatch(disk -> disks.stream().filter(disk::startsWith).count() > 1)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Two of 'disks' are the same folder, or one lies within the other.");
         }
         SweepService.checkSweepAfter(sweepAfter);
         find(members, name);
@@ -142,8 +164,9 @@ public record NodeConfig(
         return copy(
                 name,
                 dir,
+                disks,
                 listen,
-                new SeedMembers(members.initialMembers(), joined, members.weight()),
+                new SeedMembers(members.initialMembers(), joined, members.settings()),
                 credentials,
                 http);
     }
@@ -151,8 +174,9 @@ public record NodeConfig(
     /** For a new node of the same federation, with the same settings. */
     public NodeConfig forNewcomer(
             Member newcomer,
-            double weight,
+            MemberSettings settings,
             Path itsDir,
+            List<Path> itsDisks,
             String itsListen,
             NodeCredentials itsCredentials,
             HttpSettings itsHttp) {
@@ -161,8 +185,9 @@ public record NodeConfig(
         return copy(
                 newcomer.name(),
                 itsDir,
+                itsDisks,
                 itsListen,
-                new SeedMembers(members.initialMembers(), joined, weight),
+                new SeedMembers(members.initialMembers(), joined, settings),
                 itsCredentials,
                 itsHttp);
     }
@@ -170,6 +195,7 @@ public record NodeConfig(
     private NodeConfig copy(
             String itsName,
             Path itsDir,
+            List<Path> itsDisks,
             String itsListen,
             SeedMembers itsMembers,
             NodeCredentials itsCredentials,
@@ -177,6 +203,7 @@ public record NodeConfig(
         return new NodeConfig(
                 itsName,
                 itsDir,
+                itsDisks,
                 itsListen,
                 itsMembers,
                 itsCredentials,
@@ -204,11 +231,16 @@ public record NodeConfig(
         return new NodeConfig(
                 required("name", file.name()),
                 folder.resolve(required("dir", file.dir())),
+                disksOf(file, folder),
                 Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
                 new SeedMembers(
-                        new Federation(List.copyOf(required("nodes", file.nodes())), tiling),
+                        new Federation(List.copyOf(required("nodes", file.nodes())), tiling)
+                                .withRacks(Maps.transformValues(
+                                        Objects.requireNonNullElse(file.racks(), Map.of()), Strings::nullToEmpty)),
                         Objects.requireNonNullElse(file.joined(), List.of()),
-                        Objects.requireNonNullElse(file.weight(), MemberSettings.DEFAULT.weight())),
+                        MemberSettings.DEFAULT
+                                .withWeight(Objects.requireNonNullElse(file.weight(), MemberSettings.DEFAULT.weight()))
+                                .withRack(Strings.nullToEmpty(file.rack()))),
                 new NodeCredentials(
                         folder.resolve(required("authority", file.authority())),
                         folder.resolve(required("certificate", file.certificate())),
@@ -232,12 +264,27 @@ public record NodeConfig(
                         Optional.ofNullable(file.httpUrl())));
     }
 
+    private static List<Path> disksOf(File file, Path folder) {
+        List<Path> disks = new ArrayList<>();
+        for (String disk : Objects.requireNonNullElse(file.disks(), List.<String>of())) {
+            if (disk == null || disk.isBlank() || disk.lines().count() > 1) {
+                throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Each of 'disks' must be the path of a folder.");
+            }
+            disks.add(folder.resolve(disk).toAbsolutePath().normalize());
+        }
+        return List.copyOf(disks);
+    }
+
     public void write(Path path) throws IOException {
+        Map<String, String> racks = members.initialMembers().racksByName();
         DurableFiles.write(
                 path,
                 YAML.writeValueAsBytes(new File(
                         name,
                         dir.toString(),
+                        disks.isEmpty()
+                                ? null
+                                : disks.stream().map(Path::toString).toList(),
                         listen,
                         credentials.authority().toString(),
                         credentials.certificate().toString(),
@@ -255,8 +302,10 @@ public record NodeConfig(
                         Durations.format(initialRetention.jobs().toMillis()),
                         allowSmall,
                         members.initialMembers().members(),
+                        racks.isEmpty() ? null : racks,
                         members.joined(),
-                        members.weight(),
+                        members.settings().weight(),
+                        Strings.emptyToNull(members.settings().rack()),
                         http.port().orElse(null),
                         http.certificate().map(Path::toString).orElse(null),
                         http.key().map(Path::toString).orElse(null),

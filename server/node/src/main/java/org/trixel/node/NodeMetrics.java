@@ -1,9 +1,12 @@
 package org.trixel.node;
 
+import com.google.common.base.Ascii;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.disk.DiskReport;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.federation.Member;
 import org.trixel.node.metrics.MetricSink;
@@ -59,5 +62,18 @@ record NodeMetrics(Member self, Catalog catalog, Path dir, PieceStore store, Dis
                 "trixel_disk_free_bytes", "The free space on it.", dir.toFile().getUsableSpace());
         metrics.flag("trixel_disk_full", "Whether the node refuses pieces for lack of room.", !store.hasRoom());
         metrics.gauge("trixel_stored_bytes", "The size of the pieces that this node holds.", store.bytesStored());
+        List<DiskReport> disks = store.disks();
+        metrics.gauge(
+                "trixel_piece_disks_free_bytes",
+                "The free space on the disks for pieces that work.",
+                disks.stream().mapToLong(DiskReport::freeBytes).sum());
+        for (DiskReport.State state : DiskReport.State.values()) {
+            metrics.gauge(
+                    "trixel_piece_disks",
+                    "The disks for pieces that are in each state.",
+                    disks.stream().filter(disk -> disk.state() == state).count(),
+                    "state",
+                    Ascii.toLowerCase(state.name()));
+        }
     }
 }

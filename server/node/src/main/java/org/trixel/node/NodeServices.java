@@ -50,6 +50,12 @@ public final class NodeServices implements AutoCloseable {
         maintenance = new MaintenanceServices(network, catalog, cpu, heap, data, sweepAfter);
         queries = new QueryServices(network, catalog, cpu, heap, data, limits, results, reuse, maintenance.scanLoad());
 
+        store.listen(new PieceStore.Listener() {
+            @Override
+            public void lostDisk() {
+                catalog.lapseReceipts();
+            }
+        });
         routes.checkCallersAgainBy(new Permissions(catalog)::checkActive);
         data.route(routes);
         maintenance.route(routes);

@@ -1,8 +1,8 @@
 package org.trixel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.disk.DiskCalls.MAX_LOOKS;
 import static org.trixel.node.DiskWatchdog.MAX_ERRORS_IN_A_ROW;
-import static org.trixel.node.DiskWatchdog.MAX_LOOKS;
 
 import java.io.IOException;
 import java.nio.file.Files;

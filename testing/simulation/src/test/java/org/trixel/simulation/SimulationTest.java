@@ -29,11 +29,13 @@ import org.trixel.simulation.scenario.FourthSite;
 import org.trixel.simulation.scenario.Healing;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.LongStrays;
+import org.trixel.simulation.scenario.LostDisks;
 import org.trixel.simulation.scenario.MixedSizes;
 import org.trixel.simulation.scenario.NearCopies;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
 import org.trixel.simulation.scenario.Player;
+import org.trixel.simulation.scenario.RackLosses;
 import org.trixel.simulation.scenario.Schedules;
 import org.trixel.simulation.scenario.SharedEntries;
 import org.trixel.simulation.scenario.SilentNodes;
@@ -129,7 +131,9 @@ class SimulationTest {
             Map.entry("sizes", MixedSizes.class),
             Map.entry("strays", LongStrays.class),
             Map.entry("backups", BackupSchedules.class),
+            Map.entry("disks", LostDisks.class),
             Map.entry("wiped", WipedSite.class),
+            Map.entry("racks", RackLosses.class),
             Map.entry("near", NearCopies.class),
             Map.entry("healing", Healing.class));
 
@@ -177,6 +181,20 @@ class SimulationTest {
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains("ingests beside hung disks", "repair beside hung disks");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void aLostDiskVoidsWhatItsNodeHasSaidOfIt() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, LostDisks.class).play(seeds(System.getProperty("seeds", "1-6")), JVMS);
+
+        assertThat(outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.failure())
+                        .as("-Ddisks -Dreplay=%d", outcome.seed())
+                        .isEmpty())
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("disk lost before a receipt", "disks lost under receipts", "lost disks returned");
     }
 
     @Test
@@ -243,6 +261,20 @@ class SimulationTest {
                         "piece copied in peace",
                         "nodes made up for while a site is lost",
                         "ambush after SWITCH_OVER");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void copiesStayInDifferentRacksWhateverFails() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, RackLosses.class).play(seeds(System.getProperty("seeds", "1-3")), JVMS);
+
+        assertThat(outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.failure())
+                        .as("-Dracks -Dreplay=%d", outcome.seed())
+                        .isEmpty())
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("a rack lost at each site", "rack named late");
     }
 
     @Test

@@ -9,8 +9,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.cluster.process.DaemonProcess;
@@ -34,6 +36,7 @@ import org.trixel.protocol.security.ClientTokens;
  * secrets/            certificates, keys and tokens, for the owner alone
  * logs/NODE.log
  * nodes/NODE/         the node's disk
+ * disks/NODE/N/       its pieces, if it lists disks
  * </pre>
  */
 record ClusterFolder(Path root) {
@@ -108,6 +111,13 @@ record ClusterFolder(Path root) {
 
     Path dataFolder(String node) {
         return root.resolve("nodes/" + node);
+    }
+
+    /** The node creates them. */
+    List<Path> diskFolders(String node, int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> root.resolve("disks/" + node + "/" + number))
+                .toList();
     }
 
     DaemonProcess daemon(String node) {

@@ -1,5 +1,6 @@
 package org.trixel.cluster;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -63,6 +64,7 @@ final class ClusterSetup {
             new NodeConfig(
                             name,
                             data,
+                            folder.diskFolders(name, spec.disks()),
                             EmulatorRoutes.LOOPBACK,
                             SeedMembers.of(federation),
                             credentials,
@@ -74,7 +76,8 @@ final class ClusterSetup {
                             allowSmall,
                             HttpSettings.onPort(httpPort))
                     .write(folder.configFile(name));
-            nodes.add(listing(folder, member).withHttpPort(httpPort));
+            nodes.add(
+                    listing(folder, spec, member, federation.settingsOf(member)).withHttpPort(httpPort));
         }
         // The nodes may be started by other means than ClusterProcesses, as in the training run.
         folder.bootstrapPermit(federation).grant();
@@ -88,9 +91,14 @@ final class ClusterSetup {
     }
 
     /** Adds a node, which joins when it is started, and returns its name. The folder must be locked. */
-    static String add(ClusterFolder folder, String site, MemberSettings memberSettings) throws IOException {
+    static String add(ClusterFolder folder, String site, MemberSettings asked) throws IOException {
         ClusterFolder.Settings settings = folder.settings();
         ClusterState clusterState = folder.state();
+        List<LocalNode> neighbours = clusterState.nodes().stream()
+                .filter(node -> node.site().equals(site))
+                .toList();
+        MemberSettings memberSettings =
+                asked.rack().isEmpty() ? asked.withRack(settings.spec().emptiestRack(neighbours)) : asked;
         Member newcomer = settings.spec()
                 .newMember(
                         NewNodeSetup.nextNameAt(site, settings.federation().members()),
@@ -103,8 +111,9 @@ final class ClusterSetup {
         NodeConfig model = NewNodeSetup.readConfig(configs.getFirst());
         NodeConfig config = model.forNewcomer(
                 newcomer,
-                memberSettings.weight(),
+                memberSettings,
                 folder.dataFolder(newcomer.name()),
+                folder.diskFolders(newcomer.name(), settings.spec().disks()),
                 model.listen(),
                 issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer),
                 HttpSettings.onPort(httpPort));
@@ -117,7 +126,8 @@ final class ClusterSetup {
                 folder,
                 new ClusterFolder.Settings(
                         settings.spec(), settings.federation().with(newcomer, MemberSettings.DEFAULT)),
-                clusterState.plus(listing(folder, newcomer).withHttpPort(httpPort)));
+                clusterState.plus(listing(folder, settings.spec(), newcomer, memberSettings)
+                        .withHttpPort(httpPort)));
         return newcomer.name();
     }
 
@@ -129,14 +139,18 @@ final class ClusterSetup {
                 folder.secrets());
     }
 
-    private static LocalNode listing(ClusterFolder folder, Member member) {
+    private static LocalNode listing(ClusterFolder folder, ClusterSpec spec, Member member, MemberSettings settings) {
         return new LocalNode(
                 member.name(),
                 member.site(),
+                Strings.emptyToNull(settings.rack()),
                 0,
                 "https://" + EmulatorRoutes.LOOPBACK + ":" + member.port(),
                 null,
-                folder.dataFolder(member.name()).toString());
+                folder.dataFolder(member.name()).toString(),
+                folder.diskFolders(member.name(), spec.disks()).stream()
+                        .map(Path::toString)
+                        .toList());
     }
 
     private static void publish(ClusterFolder folder, ClusterFolder.Settings settings, ClusterState clusterState)

@@ -1,10 +1,15 @@
 package org.trixel.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.trixel.cluster.link.EmulatorRoutes;
 import org.trixel.cluster.link.WanSpec;
 import org.trixel.cluster.process.PortAllocator;
@@ -22,6 +27,9 @@ import org.trixel.node.query.coordinator.JobLimits;
  *
  * @param heap each node's, as for {@code -Xmx}
  * @param processors that each node may use; 0 to let each site's nodes together fill the machine
+ * @param disks how many each node lists; 0 for none, which is not saved, so that an earlier release can read the file
+ * @param racks over how many each site's nodes are dealt; 0 for none, which is not saved, so that an earlier release can
+ *     read the file
  */
 public record ClusterSpec(
         int sites,
@@ -31,9 +39,12 @@ public record ClusterSpec(
         JobLimits limits,
         String heap,
         long sweepAfterMillis,
-        int processors) {
+        int processors,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int disks,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int racks) {
     private static final List<String> SITE_NAMES = List.of("tallgrass", "fjordvik", "oakmere");
     private static final int MAX_NODES = 200;
+    private static final int MAX_DISKS = 64;
 
     public static final ClusterSpec DEFAULT = of(3, 5);
 
@@ -55,6 +66,13 @@ public record ClusterSpec(
         if (processors < 0) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A node cannot have %d processors.", processors);
         }
+        if (disks < 0 || disks > MAX_DISKS) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A node on this machine has up to %d disks, not %d.", MAX_DISKS, disks);
+        }
+        if (racks < 0 || racks > MAX_NODES) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A site has up to %d racks, not %d.", MAX_NODES, racks);
+        }
         SweepService.checkSweepAfter(Duration.ofMillis(sweepAfterMillis));
         wan.checkFits(sites);
     }
@@ -68,36 +86,62 @@ public record ClusterSpec(
                 JobLimits.DEFAULT,
                 "1g",
                 SweepService.DEFAULT_SWEEP_AFTER.toMillis(),
+                0,
+                0,
                 0);
     }
 
     public ClusterSpec withTiling(Tiling other) {
-        return new ClusterSpec(sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors);
+        return new ClusterSpec(
+                sites, nodesPerSite, other, wan, limits, heap, sweepAfterMillis, processors, disks, racks);
     }
 
     public ClusterSpec withWan(WanSpec other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors);
+        return new ClusterSpec(
+                sites, nodesPerSite, tiling, other, limits, heap, sweepAfterMillis, processors, disks, racks);
     }
 
     public ClusterSpec withHeap(String other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis, processors);
+        return new ClusterSpec(
+                sites, nodesPerSite, tiling, wan, limits, other, sweepAfterMillis, processors, disks, racks);
     }
 
     public ClusterSpec withProcessors(int other) {
-        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, other);
+        return new ClusterSpec(sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, other, disks, racks);
+    }
+
+    public ClusterSpec withRacks(int other) {
+        return new ClusterSpec(
+                sites, nodesPerSite, tiling, wan, limits, heap, sweepAfterMillis, processors, disks, other);
     }
 
     /** Names the nodes, and takes two ports for each. */
     Federation newFederation() throws IOException {
         Iterator<Integer> ports = PortAllocator.take(2 * sites * nodesPerSite).iterator();
         List<Member> members = new ArrayList<>();
+        Map<String, String> racksByName = new HashMap<>();
         for (int index = 0; index < sites; index++) {
             String site = index < SITE_NAMES.size() ? SITE_NAMES.get(index) : "site" + (index + 1);
             for (int number = 1; number <= nodesPerSite; number++) {
                 members.add(new Member(site + "-" + number, site, hostOf(site), ports.next(), ports.next()));
+                racksByName.put(members.getLast().name(), racks == 0 ? "" : rackName((number - 1) % racks));
             }
         }
-        return new Federation(members, tiling);
+        return new Federation(members, tiling).withRacks(racksByName);
+    }
+
+    /** The one that has the fewest of a site's nodes, or none if the cluster has no racks. */
+    String emptiestRack(List<LocalNode> nodesOfSite) {
+        return IntStream.range(0, racks)
+                .mapToObj(ClusterSpec::rackName)
+                .min(Comparator.comparingLong(rack -> nodesOfSite.stream()
+                        .filter(node -> rack.equals(node.rack()))
+                        .count()))
+                .orElse("");
+    }
+
+    private static String rackName(int index) {
+        return "rack" + (index + 1);
     }
 
     /** @param others how many nodes there are already */

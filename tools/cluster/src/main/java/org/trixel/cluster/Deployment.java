@@ -115,8 +115,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
      * Adds a node's folder to those that were written before, with the settings of its site's newest node. The node
      * joins by itself when it is started.
      */
-    public static Member join(Path folder, String site, String host, OptionalInt port, double weight) {
-        MemberSettings memberSettings = new MemberSettings(weight, false);
+    public static Member join(Path folder, String site, String host, OptionalInt port, MemberSettings memberSettings) {
         // Joins take turns, or they would choose the same name.
         try (var turn = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = turn.lock()) {
@@ -137,8 +136,9 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             Path own = folder.resolve(newcomer.name());
             NodeConfig config = model.forNewcomer(
                     newcomer,
-                    memberSettings.weight(),
+                    memberSettings,
                     model.dir(),
+                    model.disks(),
                     listenAddress(model, newcomer),
                     issue(newcomer, authority, own),
                     HttpSettings.DEFAULT);
@@ -261,6 +261,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         new NodeConfig(
                         member.name(),
                         data,
+                        List.of(),
                         "0.0.0.0",
                         SeedMembers.of(federation),
                         issue(member, authority, folder),

@@ -2,25 +2,31 @@ package org.trixel.cluster;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.FormatMethod;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.tile.Tiling;
 
 /**
- * Reads the list of machines that {@code trixel configure} takes: a site and a host on each line, typed by hand or saved
- * from a spreadsheet. Nodes are named after their site, and numbered in order.
+ * Reads the list of machines that {@code trixel configure} takes: a site and a host on each line, and perhaps a rack, typed
+ * by hand or saved from a spreadsheet. Nodes are named after their site, and numbered in order.
  */
 public final class HostsFile {
     private static final CharMatcher DELIMITER = CharMatcher.anyOf(",;|");
@@ -34,14 +40,19 @@ public final class HostsFile {
             Pattern.compile("(?i)(site|location|zone|region|dc|data[ _-]?cent(er|re))([ _-]?(name|id))?s?");
     private static final Pattern HOST_HEADING =
             Pattern.compile("(?i)(host|ip|address|fqdn|machine|node|server)([ _-]?(name|ip|addr|address))?s?");
+    private static final Pattern RACK_HEADING = Pattern.compile("(?i)rack([ _-]?(name|id|no|number))?s?");
+    /** A bare third word might be a second host, or a port. */
+    private static final String RACK_PREFIX = "rack=";
     /** A machine may be called "server", but these words only ever stand in a header or a title. */
     private static final Pattern NEVER_A_HOST = Pattern.compile("(?i)host[_-]?(name)?s?|ip|(ip[_-]?)?address");
 
     private final List<Member> members = new ArrayList<>();
+    private final Map<String, String> racksByName = new HashMap<>();
     private final Set<String> hosts = new HashSet<>();
     private final int defaultPort;
     private int lineNumber;
     private int width;
+    private int rackColumn = -1;
     /** The places of the site and the host, once a header has given them. */
     private List<Integer> columns = List.of();
 
@@ -50,7 +61,7 @@ public final class HostsFile {
     }
 
     /** @param defaultPort for the hosts that are written without one */
-    public static List<Member> members(List<String> lines, int defaultPort) {
+    public static Federation federation(List<String> lines, int defaultPort, Tiling tiling) {
         HostsFile file = new HostsFile(defaultPort);
         lines.forEach(file::read);
         if (file.members.isEmpty()) {
@@ -58,7 +69,7 @@ public final class HostsFile {
                     ErrorCode.BAD_ARGUMENT,
                     "No host is listed. Give a line for each: its site, and its name or address.");
         }
-        return file.members;
+        return new Federation(file.members, tiling).withRacks(file.racksByName);
     }
 
     /** Reads a name or an address, which may have a port. A node also listens on the port after that one. */
@@ -94,17 +105,25 @@ public final class HostsFile {
             }
             columns = headed;
             width = fields.size();
+            rackColumn = Iterables.indexOf(fields, RACK_HEADING.asMatchPredicate()::test);
         } else if (!fields.stream().allMatch(String::isEmpty)) {
             if (!columns.isEmpty() && fields.size() != width) {
                 throw refusal("'%s' does not have the %d columns of the header.", content, width);
             }
             Stream<String> chosen =
                     columns.isEmpty() ? fields.stream() : columns.stream().map(fields::get);
-            List<String> pair = chosen.filter(field -> !field.isEmpty()).toList();
-            if (pair.size() != 2) {
-                throw refusal("Each line must name one site and one host, as in 'oslo 10.1.0.7', not '%s'.", content);
+            List<String> pair =
+                    new ArrayList<>(chosen.filter(field -> !field.isEmpty()).toList());
+            String rack = rackColumn < 0 ? "" : fields.get(rackColumn);
+            if (pair.size() == 3 && pair.getLast().startsWith(RACK_PREFIX)) {
+                rack = pair.removeLast().substring(RACK_PREFIX.length());
             }
-            add(pair);
+            if (pair.size() != 2) {
+                throw refusal(
+                        "Each line must name one site and one host, as in 'oslo 10.1.0.7' or 'oslo 10.1.0.7 rack=r2', not '%s'.",
+                        content);
+            }
+            add(pair, rack);
         }
     }
 
@@ -119,7 +138,7 @@ public final class HostsFile {
                 : List.of();
     }
 
-    private void add(List<String> fields) {
+    private void add(List<String> fields, String rack) {
         String site = fields.getFirst();
         if (!site.matches("[\\w-]+")) {
             throw refusal("'%s' cannot name a site. Put the site first, in letters, digits and hyphens.", site);
@@ -131,6 +150,7 @@ public final class HostsFile {
         try {
             NewNodeSetup.checkSpelling(site, members);
             address = address(fields.getLast(), defaultPort);
+            var _ = MemberSettings.DEFAULT.withRack(rack);
         } catch (TrixelException e) {
             throw refusal("%s", e.getMessage()).causedBy(e);
         }
@@ -141,6 +161,7 @@ public final class HostsFile {
         long number = 1
                 + members.stream().filter(member -> member.site().equals(site)).count();
         members.add(new Member(site + "-" + number, site, host, address.getPort(), address.getPort() + 1));
+        racksByName.put(members.getLast().name(), rack);
     }
 
     private static String canonical(String host) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.ResumeReply;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.link.EmulatorRoutes;
@@ -197,13 +198,13 @@ public final class LocalCluster {
      * Starts new nodes, and returns when they have joined and serve. They get their share of the data afterwards.
      *
      * @param sites one for each node: a site's name or number, or a new name
+     * @param memberSettings if they name no rack and the cluster has racks, each node gets its site's emptiest
      */
-    public List<LocalNode> addNodes(List<String> sites, double weight) {
-        MemberSettings memberSettings = new MemberSettings(weight, false);
+    public List<LocalNode> addNodes(List<String> sites, MemberSettings memberSettings) {
         List<String> named = sites.stream()
                 .map(site -> site.matches("\\d+") ? nodesAt(site).getFirst().site() : site)
                 .toList();
-        checkCatalogAvailable();
+        checkMayJoin(memberSettings);
         List<String> names = folder.locked(() -> {
             List<String> added = new ArrayList<>();
             for (String site : named) {
@@ -228,9 +229,15 @@ public final class LocalCluster {
         });
     }
 
-    private void checkCatalogAvailable() {
+    private void checkMayJoin(MemberSettings memberSettings) {
         try (TrixelClient client = observer(nodes(), CATALOG_TIMEOUT)) {
             client.datasets();
+            if (!memberSettings.rack().isEmpty()) {
+                StateFormat.require(
+                        MemberSettings.FIRST_FORMAT_OF_RACKS,
+                        client.upgrade().status().getFormat(),
+                        "A rack");
+            }
         }
     }
 
@@ -267,7 +274,7 @@ public final class LocalCluster {
         return folder.settings().spec();
     }
 
-    /** The nodes of {@code cluster.json}. Only the catalog knows their weights and states. */
+    /** The nodes of {@code cluster.json}, the founders with their first racks. Only the catalog knows the present settings. */
     public Federation federation() {
         List<String> names = names();
         Federation all = folder.settings().federation();
@@ -275,7 +282,9 @@ public final class LocalCluster {
                 all.members().stream()
                         .filter(member -> names.contains(member.name()))
                         .toList(),
-                all.tilings().base());
+                all.tilings().base(),
+                all.settingsByName(),
+                List.of());
     }
 
     /** The nodes as they are now: a node's pid changes when it is started again. */

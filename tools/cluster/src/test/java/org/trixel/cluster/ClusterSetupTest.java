@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.cluster.link.WanSpec;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.node.NodeConfig;
 
 class ClusterSetupTest {
@@ -29,6 +31,60 @@ class ClusterSetupTest {
             assertThat(config.allowSmall()).isFalse();
             assertThat(Files.getPosixFilePermissions(config.credentials().key()))
                     .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+    }
+
+    @Test
+    void disksAreNamedOnlyIfThereAreAnySoThatAnEarlierReleaseCanReadTheFiles() throws IOException {
+        LocalCluster cluster = LocalCluster.prepare(dir, ClusterSpec.of(1, 1));
+        Path config = cluster.configOf(cluster.nodes().getFirst());
+        for (Path file : List.of(config, dir.resolve("cluster.json"), dir.resolve("config/settings.json"))) {
+            assertThat(file).content().doesNotContain("\"disks\"", "disks:");
+        }
+
+        String plain = Files.readString(config);
+        Files.writeString(config, plain + "disks: [one, /mnt/two/]");
+        assertThat(NodeConfig.read(config).disks()).containsExactly(config.resolveSibling("one"), Path.of("/mnt/two"));
+        for (String bad : List.of("[one, ./one]", "[one, one/two]", "['']", "[null]")) {
+            Files.writeString(config, plain + "disks: " + bad);
+            assertThatThrownBy(() -> NodeConfig.read(config)).hasMessageContaining("'disks'");
+        }
+    }
+
+    @Test
+    void everyNodeKnowsTheFoundersRacksAndANewOneGetsTheEmptiest() throws IOException {
+        LocalCluster cluster = LocalCluster.prepare(dir, ClusterSpec.of(1, 4).withRacks(3));
+        ClusterSetup.add(ClusterFolder.create(dir), "tallgrass", MemberSettings.DEFAULT);
+        ClusterSetup.add(ClusterFolder.create(dir), "tallgrass", MemberSettings.DEFAULT.withRack("7"));
+
+        assertThat(cluster.nodes())
+                .extracting(LocalNode::rack)
+                .containsExactly("rack1", "rack2", "rack3", "rack1", "rack2", "7");
+        List<SeedMembers> seeds = cluster.nodes().stream()
+                .map(node -> NodeConfig.read(cluster.configOf(node)).members())
+                .toList();
+        assertThat(seeds).extracting(seed -> seed.settings().rack()).containsExactly("", "", "", "", "rack2", "7");
+        assertThat(seeds)
+                .extracting(seed -> seed.initialMembers().racksByName())
+                .containsOnly(cluster.federation().racksByName());
+        assertThat(cluster.federation().racksByName()).hasSize(4);
+
+        Path founder = cluster.configOf(cluster.nodes().getFirst());
+        Files.writeString(founder, Files.readString(founder) + "rack: other\n");
+        assertThatThrownBy(() -> NodeConfig.read(founder)).hasMessageContaining("trixel member rack");
+    }
+
+    /** An earlier release would refuse the key. */
+    @Test
+    void withoutRacksNoFileSpeaksOfThem() throws IOException {
+        LocalCluster cluster = LocalCluster.prepare(dir, ClusterSpec.of(1, 2));
+        ClusterFolder folder = ClusterFolder.create(dir);
+        ClusterSetup.add(folder, "tallgrass", MemberSettings.DEFAULT);
+        for (Path file : List.of(
+                folder.stateFile(),
+                folder.settingsFile(),
+                cluster.configOf(cluster.nodes().getLast()))) {
+            assertThat(file).content().doesNotContainPattern("racks?\"? ?:");
         }
     }
 

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
 
 class HostsFileTest {
     @ParameterizedTest
@@ -28,6 +31,17 @@ class HostsFileTest {
                         new Member("oslo-1", "oslo", "127.0.0.1", 7400, 7401),
                         new Member("lima-1", "lima", "b.example", 7400, 7401),
                         new Member("oslo-2", "oslo", "::1", 7400, 7401));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "oslo a rack=r1\nlima b\noslo c rack=A/3 # new",
+                "oslo,a,rack=r1\nlima,b,\noslo,c,rack=A/3",
+                "Rack Name;site;host\nr1;oslo;a\n;lima;b\nA/3;oslo;c"
+            })
+    void aHostMayNameARack(String text) {
+        assertThat(federation(text).racksByName()).isEqualTo(Map.of("oslo-1", "r1", "oslo-2", "A/3"));
     }
 
     @Test
@@ -54,6 +68,8 @@ class HostsFileTest {
             Our hosts/oslo a > title
             Spring order/site host/oslo a > title
             oslo a b > one site and one host
+            oslo rack=a > name or address
+            oslo a rack=b rack=c > one site and one host
             rack site host note/oslo a b > 4 columns
             site host > No host
             """)
@@ -71,6 +87,10 @@ class HostsFileTest {
     }
 
     private static List<Member> read(String text) {
-        return HostsFile.members(text.lines().toList(), 7400);
+        return federation(text).members();
+    }
+
+    private static Federation federation(String text) {
+        return HostsFile.federation(text.lines().toList(), 7400, Tiling.DEFAULT);
     }
 }

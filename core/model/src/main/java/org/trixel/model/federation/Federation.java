@@ -105,6 +105,23 @@ public final class Federation {
         return settingsOf(member).weight();
     }
 
+    /** By name, in the members' order, for those that name a rack. */
+    public Map<String, String> racksByName() {
+        Map<String, String> racks = new LinkedHashMap<>();
+        members.forEach(member -> racks.put(member.name(), settingsOf(member).rack()));
+        racks.values().removeIf(String::isEmpty);
+        return racks;
+    }
+
+    /** Puts the named members in these racks. */
+    public Federation withRacks(Map<String, String> racksByName) {
+        Map<String, MemberSettings> changed = new HashMap<>(settingsByName);
+        racksByName.forEach(
+                (name, rack) -> changed.put(name, settingsOf(member(name)).withRack(rack)));
+        changed.values().removeIf(MemberSettings.DEFAULT::equals);
+        return new Federation(members, tiling, Map.copyOf(changed), formerMembers);
+    }
+
     /** Whether it neither drains nor has left. */
     public boolean isActive(Member member) {
         return !settingsOf(member).draining() && !hasLeft(member);

@@ -176,7 +176,7 @@ final class CatalogBootstrap {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The configuration of node %s differs from its federation's: it has %s where the federation has %s."
-                            + " Give every node the same members, in the same order, and the same tiling.",
+                            + " Give every node the same members, in the same order and racks, and the same tiling.",
                     node.self(),
                     line < ours.size() ? ours.get(line) : "no more nodes",
                     line < theirs.size() ? theirs.get(line) : "no more nodes");

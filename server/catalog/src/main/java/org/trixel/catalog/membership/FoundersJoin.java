@@ -15,6 +15,7 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
 
 /**
  * For a recovery of a catalog whose members are all gone, as a backup's may be. Only a member can have a seat, and a join
@@ -34,13 +35,16 @@ record FoundersJoin(CatalogNodeContext node, CatalogPeerClient peers) {
                             .formatted(node.self(), e.getMessage()))
                     .causedBy(e);
         }
+        MemberSettings settings = node.replica().view().format() < MemberSettings.FIRST_FORMAT_OF_RACKS
+                ? node.seedMembers().settings().withRack("")
+                : node.seedMembers().settings();
         Command.Builder join = Command.newBuilder();
         node.replica()
                 .members((command, _) -> {
                     join.mergeFrom(Authorship.signed(command, node.replica().view()));
                     return 0;
                 })
-                .join(node.self(), node.seedMembers().weight(), node.removedPredecessors(), Duration.ZERO);
+                .join(node.self(), settings, node.removedPredecessors(), Duration.ZERO);
         return ProposalCodec.pack(join.build()).toBuilder()
                 .setCostClass(CostClass.LARGE)
                 .build();

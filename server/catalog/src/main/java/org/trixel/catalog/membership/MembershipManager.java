@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,9 +57,13 @@ public final class MembershipManager implements AutoCloseable {
     private final RecoveryParticipant recovery;
     private final RollCall rollCall;
     private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
-    private final StageTimer joining = new StageTimer();
+    private StageTimer joining = new StageTimer();
     private Set<String> revoked;
     private volatile boolean ready;
+    private final AtomicLong lapsesDue = new AtomicLong();
+
+    /** How many of those the identity's count of starts covers. */
+    private volatile long lapsesCounted;
 
     /** @throws TrixelException if the node's disk belongs to a federation other than its configuration's */
     public MembershipManager(
@@ -95,7 +100,13 @@ public final class MembershipManager implements AutoCloseable {
      * while its disk has no room for the log, so that clients go to another node.
      */
     public boolean isReady() {
-        return ready && !supervisor.isOutOfRoom();
+        // In this order: whoever counts a lapse has cleared the flag before.
+        return lapsesCounted == lapsesDue.get() && ready && !supervisor.isOutOfRoom();
+    }
+
+    /** For any thread. The next {@link #step} counts another start, and registers it. */
+    public void lapseReceipts() {
+        lapsesDue.incrementAndGet();
     }
 
     public boolean hasCaughtUp() {
@@ -152,6 +163,7 @@ public final class MembershipManager implements AutoCloseable {
             superviseVoter(voter.get());
         }
         supervisor.examineDisk();
+        countLapses();
         // Also if its write timed out. When all nodes start at once they all do, and repeating them keeps it so.
         setReady(node.replica().isRegistered(node.identity().registration()));
         boolean shouldStart = node.voter().isEmpty() && (hasSeatOrOffer() || mayHaveUnknownSeat());
@@ -161,6 +173,17 @@ public final class MembershipManager implements AutoCloseable {
         catalogBootstrap.withdrawNeedlessPermit();
         node.identity().raiseFormat(node.replica().view().format());
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
+    }
+
+    private void countLapses() {
+        long due = lapsesDue.get();
+        if (due > lapsesCounted) {
+            ready = false;
+            node.identity().countStart();
+            lapsesCounted = due;
+            joining = new StageTimer();
+            LOG.info("{} has lost a disk, and registers again to void its receipts.", node.self());
+        }
     }
 
     /** For any thread. If it fails, the voters elect a leader as they do after a death. */
@@ -361,7 +384,7 @@ public final class MembershipManager implements AutoCloseable {
                 || attempt(() -> node.replica()
                         .members((command, timeout) -> writer.write(
                                 Authorship.signed(command, node.replica().view()), timeout))
-                        .join(node.self(), node.seedMembers().weight(), node.removedPredecessors(), writeTimeout()));
+                        .join(node.self(), node.seedMembers().settings(), node.removedPredecessors(), writeTimeout()));
     }
 
     private void renewDisk() {

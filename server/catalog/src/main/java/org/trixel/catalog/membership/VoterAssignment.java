@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
+import org.trixel.catalog.placement.Racks;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
@@ -39,7 +40,7 @@ import org.trixel.protocol.rpc.LocalHealth;
  *
  * <p>One change runs at a time. A voter is removed only in exchange for one that has caught up, or if the plan has
  * fewer seats. A seat does not return to its former node merely because that node is back. When the seats are in
- * order, the lead passes to the best-placed site ({@link LeaderPlacement}).
+ * order, they are spread over racks ({@link SeatExchange}), and the lead passes to the best-placed site ({@link LeaderPlacement}).
  */
 final class VoterAssignment {
     private static final Logger LOG = LoggerFactory.getLogger(VoterAssignment.class);
@@ -70,6 +71,7 @@ final class VoterAssignment {
     private final IdleTimeout nextPlacement = new IdleTimeout(PLACEMENT_PERIOD);
     private long placementTerm = -1;
     private IdleTimeout nextMove = new IdleTimeout(Duration.ZERO);
+    private IdleTimeout nextSpreading = new IdleTimeout(Duration.ZERO);
     private PendingReconfiguration change =
             PendingReconfiguration.withoutNewcomers(CompletableFuture.completedFuture(null));
 
@@ -157,7 +159,9 @@ final class VoterAssignment {
         Federation federation = node.federation();
         SeatPlan plan = node.replica().view().nextSeats();
         if (new ReconfigurationPlanner(federation, plan, seats, Set.of()).isDone()) {
-            moveLeadIfDue(leader);
+            if (!spreadSeatsIfDue(leader)) {
+                moveLeadIfDue(leader);
+            }
             return;
         }
         ReconfigurationPlanner reconfigurationPlanner =
@@ -171,10 +175,11 @@ final class VoterAssignment {
             change = PendingReconfiguration.withoutNewcomers(leader.transferLeadership(nextLeader.get()));
             return;
         }
+        List<Member> voters = seats.stream().map(this::nodeOf).toList();
         List<Member> replacements = new ArrayList<>();
         for (Map.Entry<String, Integer> vacant :
                 reconfigurationPlanner.vacancies().entrySet()) {
-            liveSpares(vacant.getKey(), seats.stream().map(this::nodeOf).toList(), 0).stream()
+            liveSpares(vacant.getKey(), voters, voters, 0).stream()
                     .limit(vacant.getValue())
                     .forEach(replacements::add);
         }
@@ -186,6 +191,43 @@ final class VoterAssignment {
                     next.stream().map(VoterSeat::node).toList());
             changeSeats(leader, next);
         }
+    }
+
+    /** Returns whether it began a change. It is never urgent, so it waits until every voter answers. */
+    private boolean spreadSeatsIfDue(RaftVoter leader) throws InterruptedException, IOException {
+        if (!nextSpreading.isOver()) {
+            return false;
+        }
+        List<VoterSeat> seats = leader.seats();
+        List<Member> voters = seats.stream().map(this::nodeOf).toList();
+        Racks racks = new Racks(node.federation());
+        if (SeatExchange.find(racks, voters, node.self(), node.federation().active())
+                .isEmpty()) {
+            return false;
+        }
+        nextSpreading = new IdleTimeout(PLACEMENT_PERIOD);
+        List<Member> spares = new ArrayList<>();
+        for (String site : SeatPlan.of(voters).seatsBySite().keySet()) {
+            spares.addAll(liveSpares(site, voters, voters, 0));
+        }
+        Optional<SeatExchange> exchange = SeatExchange.find(racks, voters, node.self(), spares);
+        if (exchange.isEmpty() || !silentSeats(leader).isEmpty()) {
+            return false;
+        }
+        VoterSeat next =
+                offerSeats(List.of(exchange.get().spare())).get(exchange.get().spare());
+        if (next == null) {
+            return false;
+        }
+        Member voter = exchange.get().voter();
+        LOG.info("Giving the seat of {} to {}, whose rack has fewer.", voter, next.id());
+        nextSpreading = new IdleTimeout(SILENT);
+        changeSeats(
+                leader,
+                seats.stream()
+                        .map(seat -> nodeOf(seat).equals(voter) ? next : seat)
+                        .toList());
+        return true;
     }
 
     private void moveLeadIfDue(RaftVoter leader) throws InterruptedException, IOException {
@@ -289,6 +331,10 @@ final class VoterAssignment {
     private Map<VoterSeat, Member> chooseReplacements(List<VoterSeat> seats, Map<VoterSeat, Duration> silences)
             throws InterruptedException {
         List<Member> voters = seats.stream().map(this::nodeOf).toList();
+        List<Member> heard = seats.stream()
+                .filter(seat -> silences.getOrDefault(seat, Duration.ZERO).compareTo(maxSilence) <= 0)
+                .map(this::nodeOf)
+                .toList();
         Map<VoterSeat, Member> replacements = new HashMap<>();
         Map<String, List<Member>> sparesBySite = new HashMap<>();
         Set<Member> back = candidatesAmong(seats.stream()
@@ -303,7 +349,7 @@ final class VoterAssignment {
             } else if (overdue.isPositive()) {
                 String site = nodeOf(seat).site();
                 if (!sparesBySite.containsKey(site)) {
-                    sparesBySite.put(site, liveSpares(site, voters, overdue.dividedBy(TURN)));
+                    sparesBySite.put(site, liveSpares(site, voters, heard, overdue.dividedBy(TURN)));
                 }
                 List<Member> spares = sparesBySite.getOrDefault(site, List.of());
                 if (!spares.isEmpty()) {
@@ -316,8 +362,10 @@ final class VoterAssignment {
 
     /**
      * The site's active nodes without a seat that answer and have caught up, beginning with the one whose turn it is.
+     * The first turns go to the racks with the fewest of the voters that are still heard.
      */
-    private List<Member> liveSpares(String site, List<Member> voters, long turn) throws InterruptedException {
+    private List<Member> liveSpares(String site, List<Member> voters, List<Member> heard, long turn)
+            throws InterruptedException {
         List<Member> spares = new ArrayList<>(node.federation().membersAt(site));
         spares.removeIf(spare -> voters.contains(spare) || !node.federation().isActive(spare));
         long minIndex = node.replica().index() - MAX_ENTRIES_BEHIND;
@@ -326,8 +374,11 @@ final class VoterAssignment {
                 .filter(answer -> answer.getRegistered() && answer.getIndex() >= minIndex)
                 .filter(answer -> isRegistered(new VoterSeat(spare.name(), answer.getDisk())))
                 .isEmpty());
-        Collections.rotate(spares, (int) -turn);
-        return spares;
+        List<Member> staying =
+                heard.stream().filter(node.federation()::isActive).toList();
+        List<Member> inTurns = new ArrayList<>(new Racks(node.federation()).inTurns(spares, staying));
+        Collections.rotate(inTurns, (int) -turn);
+        return inTurns;
     }
 
     /** The answers of those members that would accept a seat. */

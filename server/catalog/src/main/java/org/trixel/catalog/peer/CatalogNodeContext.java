@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -280,16 +281,20 @@ public final class CatalogNodeContext {
     /** A federation as a bootstrap records it. */
     public static List<String> textOf(Federation initialMembers) {
         Tiling tiling = initialMembers.tilings().base();
+        Map<String, String> racks = initialMembers.racksByName();
         return Stream.concat(
                         Stream.of("tiles of level %d and %d ms".formatted(tiling.level(), tiling.bucketMillis())),
                         initialMembers.members().stream()
-                                .map(member -> "node %s of site %s at %s, ports %d and %d"
+                                .map(member -> "node %s of site %s at %s, ports %d and %d%s"
                                         .formatted(
                                                 member.name(),
                                                 member.site(),
                                                 member.host(),
                                                 member.port(),
-                                                member.raftPort())))
+                                                member.raftPort(),
+                                                racks.containsKey(member.name())
+                                                        ? ", in rack " + racks.get(member.name())
+                                                        : "")))
                 .map(CatalogNodeContext::withAsciiDigits)
                 .toList();
     }

@@ -50,6 +50,11 @@ public final class NodeIdentity {
         if (!record.getForkedFrom().isEmpty()) {
             throw forkedError();
         }
+        countStart();
+    }
+
+    /** Once this is registered, the receipts and proofs of all earlier starts have lapsed. */
+    public synchronized void countStart() {
         save(record.toBuilder().setStarts(record.getStarts() + 1));
     }
 

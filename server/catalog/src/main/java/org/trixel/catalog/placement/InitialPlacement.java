@@ -14,14 +14,24 @@ import org.trixel.model.federation.Member;
 /**
  * The first assignment of the tile map's slots to a federation's initial members, by round robin: two nodes at each of
  * three sites, or three nodes if there is only one site. Every node computes it for itself, and the catalog stores only
- * the slots that have moved since. So a change to this algorithm loses data.
+ * the slots that have moved since. So a change to this algorithm loses data. Where racks restrict a site's choice, the
+ * {@link RackDealer} makes it.
  */
 final class InitialPlacement {
     private final Map<String, List<Member>> membersBySite = new LinkedHashMap<>();
     private final Map<String, Integer> turns = new HashMap<>();
+    private final Map<String, List<List<Member>>> dealtOverRacks = new HashMap<>();
+    private final int copiesPerSite;
 
     private InitialPlacement(Federation initialMembers) {
         initialMembers.sites().forEach(site -> membersBySite.put(site, initialMembers.membersAt(site)));
+        copiesPerSite = membersBySite.size() == 1 ? 3 : 2;
+        membersBySite.forEach((site, members) -> {
+            List<List<Member>> racks = new Racks(initialMembers).group(members);
+            if (racks.size() > 1 && racks.size() < members.size()) {
+                dealtOverRacks.put(site, RackDealer.byTurn(racks, copiesPerSite));
+            }
+        });
     }
 
     static List<List<Member>> bySlot(Federation initialMembers) {
@@ -54,12 +64,15 @@ final class InitialPlacement {
      * site shares the work of re-replicating a lost node.
      */
     private List<Member> deal(List<String> sites) {
-        int copiesPerSite = membersBySite.size() == 1 ? 3 : 2;
         List<Member> holders = new ArrayList<>();
         for (String site : sites) {
             List<Member> members = requireNonNull(membersBySite.get(site));
             int count = members.size();
             int turn = turns.getOrDefault(site, 0);
+            if (dealtOverRacks.containsKey(site)) {
+                holders.addAll(dealtOverRacks.get(site).get(turn));
+                continue;
+            }
             holders.add(members.get(turn % count));
             for (int other = 0; other < Math.min(copiesPerSite, count) - 1; other++) {
                 int distance = 1 + (turn / count + other) % (count - 1);

@@ -7,7 +7,7 @@ import org.trixel.model.federation.Member;
 
 /**
  * The first Raft configuration, as a function of the initial members: up to five voters at each of the first three
- * sites. It holds from the bootstrap until seats pass to other nodes, or a new {@link SeatPlan} comes into force.
+ * sites, taken from its racks in turn. It holds from the bootstrap until seats pass to other nodes, or a new {@link SeatPlan} comes into force.
  */
 public final class InitialVoters {
     /** Of 15 voters, a majority of 8 remains after the loss of a site and two more. No smaller group does that. */
@@ -22,9 +22,11 @@ public final class InitialVoters {
 
     /** The first voters. Seats may have passed to others since. */
     public static List<Member> of(Federation federation) {
+        Racks racks = new Racks(federation);
         return federation.sites().stream()
                 .limit(SITES)
-                .flatMap(site -> federation.membersAt(site).stream().limit(SEATS_PER_SITE))
+                .flatMap(site -> racks.inTurns(federation.membersAt(site), List.of()).stream()
+                        .limit(SEATS_PER_SITE))
                 .toList();
     }
 

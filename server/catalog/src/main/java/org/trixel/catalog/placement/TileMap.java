@@ -266,6 +266,34 @@ public final class TileMap {
         return candidates;
     }
 
+    /**
+     * The nodes that are to take further copies of a tile: the first of those that are {@linkplain #isWellPlaced well
+     * placed}, and others if those are too few.
+     *
+     * @param able some of a site's {@link #candidates}, in their order
+     */
+    public List<Member> takers(Tile tile, List<Member> able, Collection<Member> have, int count) {
+        if (able.size() <= count) {
+            return able;
+        }
+        List<Member> left = new ArrayList<>(able);
+        List<Member> all = new ArrayList<>(have);
+        for (int taken = 0; taken < count; taken++) {
+            Member next = left.stream()
+                    .filter(node -> isWellPlaced(node, tile, all))
+                    .findFirst()
+                    .orElseGet(left::getFirst);
+            left.remove(next);
+            all.add(next);
+        }
+        return all.subList(have.size(), all.size());
+    }
+
+    /** Whether a node is one of a tile's holders, or stands in a rack that has none of its copies. */
+    public boolean isWellPlaced(Member node, Tile tile, Collection<Member> copies) {
+        return new Racks(federation).beside(node, copies) == 0 || holders(tile).contains(node);
+    }
+
     /** What a node keeps by one of the two maps and not by the other, or holds by one only. */
     public MapDifference differenceFor(Member node, TileMap other) {
         if (other == this) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
@@ -16,7 +17,7 @@ import org.trixel.model.federation.Member;
 /**
  * Greedy choice of a slot's holders, for {@link RebalancePlanner}. It compares each site's and node's slots in the
  * {@link SlotTableDraft} with its {@link TargetShares}, keeps the present holders where it can, and fills vacancies
- * with the available nodes that are furthest below their targets.
+ * with the available nodes that are furthest below their targets, in racks that the slot lacks.
  */
 record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member> isAvailable) {
     double target(String site) {
@@ -162,6 +163,42 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
                 .toList();
     }
 
+    /** The slots that a node may pass to another of its site, without leaving them in too few racks. */
+    IntStream slotsToPass(Member giver, Member taker) {
+        String site = giver.site();
+        if (!shares.sharesRacks(site) || shares.racks().beside(giver, List.of(taker)) > 0) {
+            return draft.slotsOfButNot(giver, List.of(taker));
+        }
+        return shares.hasRackForEachCopy(site)
+                ? draft.slotsOfButNot(giver, shares.racks().inRackOf(taker))
+                : draft.slotsOfButNot(giver, List.of(taker)).filter(slot -> !wouldCrowd(slot, giver, taker));
+    }
+
+    private boolean wouldCrowd(int slot, Member giver, Member taker) {
+        List<Member> here = draft.holdersAt(slot, giver.site());
+        return shares.racksLacking(giver.site(), plus(RebalanceRound.absentFrom(List.of(giver), here), taker))
+                > shares.racksLacking(giver.site(), here);
+    }
+
+    /**
+     * A slot's holders, with one that shares its rack replaced by a node in a rack that the slot lacks. Empty if the site
+     * has no such rack, or no node there is able.
+     */
+    Optional<List<Member>> separate(int slot, String site) {
+        List<Member> here = draft.holdersAt(slot, site);
+        if (shares.racksLacking(site, here) == 0) {
+            return Optional.empty();
+        }
+        Member giver = Collections.max(
+                here,
+                Comparator.comparingInt((Member node) -> shares.racks().beside(node, here))
+                        .thenComparing(isAvailable.negate()::test)
+                        .thenComparingDouble(this::excess));
+        List<Member> others = RebalanceRound.absentFrom(List.of(giver), here);
+        return newcomer(site, others, node -> shares.racks().beside(node, here) == 0)
+                .map(taker -> replace(slot, giver, taker));
+    }
+
     private List<Member> staying(int slot, String site) {
         return draft.holdersAt(slot, site).stream()
                 .filter(holder -> shares.of(holder) > 0)
@@ -172,16 +209,40 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
         List<Member> here = new ArrayList<>(staying(slot, site));
         while (here.size() > copies) {
             here.remove(Collections.max(
-                    here, Comparator.comparing(isAvailable.negate()::test).thenComparingDouble(this::excess)));
+                    here,
+                    Comparator.comparing(isAvailable.negate()::test)
+                            .thenComparingInt((Member node) -> shares.racks().beside(node, here))
+                            .thenComparingDouble(this::excess)));
         }
         for (int missing = copies - here.size(); missing > 0; missing--) {
-            shares.nodesAt(site).stream()
-                    .filter(node -> !here.contains(node) && isAvailable.test(node))
-                    .min(Comparator.comparingDouble((Member node) -> Math.floor(excess(node)))
-                            .thenComparingInt(node -> draft.inCommon(node, here)))
+            boolean hasEveryRack = shares.standInEveryRack(site, here);
+            newcomer(site, here, node -> hasEveryRack || shares.racks().beside(node, here) == 0)
+                    .or(() -> newcomer(site, here, node -> mayShareRack(slot, site, plus(here, node))))
                     .ifPresent(here::add);
         }
         return inOrder(slot, site, here);
+    }
+
+    /**
+     * A slot waits for no rack if it lacks a copy, at any site, or if it would be no worse off than now. It is parted when
+     * another rack is able. A draining node is never marked as absent, however long it is down.
+     */
+    private boolean mayShareRack(int slot, String site, List<Member> next) {
+        return draft.holders(slot).stream()
+                        .anyMatch(holder ->
+                                shares.isAbsent(holder) || (shares.of(holder) == 0 && !isAvailable.test(holder)))
+                || shares.racksLacking(site, next) <= shares.racksLacking(site, draft.holdersAt(slot, site));
+    }
+
+    private Optional<Member> newcomer(String site, List<Member> here, Predicate<Member> isFit) {
+        return shares.nodesAt(site).stream()
+                .filter(node -> !here.contains(node) && isAvailable.test(node) && isFit.test(node))
+                .min(Comparator.comparingDouble((Member node) -> Math.floor(excess(node)))
+                        .thenComparingInt(node -> draft.inCommon(node, here)));
+    }
+
+    private static List<Member> plus(List<Member> nodes, Member added) {
+        return Stream.concat(nodes.stream(), Stream.of(added)).toList();
     }
 
     /** Where a site's holders change anyway, the one that has had the fewest turns at being first becomes first. */

@@ -24,8 +24,8 @@ import org.trixel.model.federation.Member;
 
 /**
  * Plans rebalancing, a round at a time: finds the slot moves that bring a {@link TileMap} closer to its members'
- * weights. It restores lost copies first, then fills the {@link WholeSites}, then balances sites, and then the nodes
- * within each. A slot goes only from a node or a site that has too
+ * weights. It restores lost copies first, then fills the {@link WholeSites}, then balances sites, then parts the copies that
+ * share a rack, and then balances the nodes within each site. A slot goes only from a node or a site that has too
  * many to one that has too few, so little more than the minimum moves, and the rounds come to an end. The maintenance
  * controller calls {@link #nextRound} and begins the moves. It is a pure function, with no memory of earlier rounds.
  */
@@ -75,6 +75,7 @@ public final class RebalancePlanner {
         if (rebalancePlanner.shares.awaitsFinalize()
                 || (!rebalancePlanner.fillWholeSites(map) && !rebalancePlanner.balanceSites())) {
             SlotTableDraft.slots().forEach(rebalancePlanner::fixHolders);
+            rebalancePlanner.shares.sites().forEach(rebalancePlanner::separateCopies);
             rebalancePlanner.shares.sites().forEach(rebalancePlanner::balanceNodes);
         }
         return rebalancePlanner.round.moves();
@@ -114,7 +115,10 @@ public final class RebalancePlanner {
                 .filter(_ -> !shares.awaitsFinalize())
                 .mapToInt(site -> (int) (shares.fewestAt(site) * (1 - holdings.coverage(site)) * TileMap.SLOTS))
                 .sum();
-        return Math.max(1, underWay + Math.max(lacking, unfilled));
+        int crowded = SlotTableDraft.slots()
+                .map(slot -> shares.racksLacking(later.holdersOfSlot(slot)))
+                .sum();
+        return Math.max(1, underWay + Ints.max(lacking, unfilled, crowded));
     }
 
     /** Whether a slot may move to these holders. One that keeps a draining holder may drop none that stays. */
@@ -141,7 +145,10 @@ public final class RebalancePlanner {
         });
         TargetShares shares = new TargetShares(map, format);
         CopyRule rule = seats.next(map.federation()).copyRule();
-        return table.elementSet().stream().allMatch(holders -> shares.hasTargetShape(holders) && rule.isMet(holders))
+        return table.elementSet().stream()
+                        .allMatch(holders -> shares.hasTargetShape(holders)
+                                && shares.racksLacking(holders) == 0
+                                && rule.isMet(holders))
                 && shares.sites().stream()
                         .noneMatch(site -> isFar(sites.count(site), shares.of(site) * TileMap.SLOTS, SITE_SLACK))
                 && map.federation().active().stream()
@@ -291,6 +298,15 @@ public final class RebalancePlanner {
         }
     }
 
+    /** A slot that lacks a holder is left free for the move that restores it. */
+    private void separateCopies(String site) {
+        if (shares.sharesRacks(site)) {
+            SlotTableDraft.slots()
+                    .filter(slot -> shares.hasTargetShape(draft.holders(slot)))
+                    .forEach(slot -> chooser.separate(slot, site).ifPresent(next -> round.offer(slot, next)));
+        }
+    }
+
     private void balanceNodes(String site) {
         List<Member> takers = new ArrayList<>(shares.nodesAt(site));
         takers.removeIf(chooser.isAvailable().negate());
@@ -315,7 +331,7 @@ public final class RebalancePlanner {
                         draft.load(giver), chooser.target(giver), draft.load(taker), chooser.target(taker), NODE_SLACK))
                 .toList();
         for (Member giver : fullestFirst(givers)) {
-            IntStream slots = draft.slotsOfButNot(giver, taker);
+            IntStream slots = chooser.slotsToPass(giver, taker);
             IntToDoubleFunction crowding = slot -> {
                 List<Member> otherHolders =
                         RebalanceRound.absentFrom(List.of(giver), draft.holdersAt(slot, giver.site()));

@@ -58,10 +58,10 @@ final class SlotTableDraft {
         return turnsByNode.getOrDefault(node, new BitSet()).stream().map(SlotTableDraft::slotAt);
     }
 
-    /** A node's slots that another node does not hold as well. */
-    IntStream slotsOfButNot(Member node, Member other) {
+    /** A node's slots that none of some others holds as well. */
+    IntStream slotsOfButNot(Member node, List<Member> others) {
         BitSet turns = (BitSet) turnsByNode.getOrDefault(node, new BitSet()).clone();
-        turns.andNot(turnsByNode.getOrDefault(other, new BitSet()));
+        others.forEach(other -> turns.andNot(turnsByNode.getOrDefault(other, new BitSet())));
         return turns.stream().map(SlotTableDraft::slotAt);
     }
 

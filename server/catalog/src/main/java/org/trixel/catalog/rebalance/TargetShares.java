@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.trixel.catalog.placement.Racks;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -20,7 +21,8 @@ import org.trixel.model.federation.Member;
 /**
  * The goal of rebalancing: how many of a slot's copies each site should hold on average, and what part of its site's
  * each node should, in proportion to the members' weights. Draining nodes get none. Nor do absent ones, but their site
- * keeps its share, so that they are made up for within it.
+ * keeps its share, so that they are made up for within it. A rack has no slot twice while another lacks it, so the nodes
+ * of small racks get more than their weights say if one rack is most of their site.
  *
  * <p>A slot has as many copies as the three largest sites would keep. Further sites share those, and the
  * {@link WholeSites} get some of every slot, whatever their weights.
@@ -28,6 +30,9 @@ import org.trixel.model.federation.Member;
 final class TargetShares {
     static final int SITES_THAT_ADD_COPIES = 3;
 
+    private final Federation federation;
+    private final Racks racks;
+    private final Map<String, Integer> rackCounts = new HashMap<>();
     private final Map<String, List<Member>> nodesBySite;
     private final Map<String, Double> siteWeights = new LinkedHashMap<>();
     private final Map<String, Double> siteShares;
@@ -60,6 +65,8 @@ final class TargetShares {
 
     /** By the weights alone. */
     TargetShares(Federation federation) {
+        this.federation = federation;
+        racks = new Racks(federation);
         nodesBySite = federation.active().stream()
                 .collect(Collectors.groupingBy(
                         Member::site, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
@@ -69,7 +76,7 @@ final class TargetShares {
             if (nodes.stream().filter(node -> !federation.isAbsent(node)).count() >= copiesAt(site)) {
                 nodes.removeIf(federation::isAbsent);
             }
-            nodeShares.putAll(divide(copiesAt(site), Maps.toMap(nodes, federation::weight), _ -> 0, _ -> 1));
+            divideOverRacks(site, racks.group(nodes));
             fewestCopies.put(site, copiesAt(site));
         });
         copiesOfASlot = sites().stream()
@@ -78,6 +85,57 @@ final class TargetShares {
                 .limit(SITES_THAT_ADD_COPIES)
                 .reduce(0, Integer::sum);
         siteShares = divide(copiesOfASlot, siteWeights, _ -> 0, this::copiesAt);
+    }
+
+    private void divideOverRacks(String site, List<List<Member>> siteRacks) {
+        rackCounts.put(site, siteRacks.size());
+        int spare = Math.max(0, copiesAt(site) - siteRacks.size());
+        Map<List<Member>, Double> weights = Maps.toMap(
+                siteRacks, rack -> rack.stream().mapToDouble(federation::weight).sum());
+        divide(copiesAt(site), weights, _ -> Math.min(1, spare), rack -> Math.min(1 + spare, rack.size()))
+                .forEach((rack, share) -> nodeShares.putAll(
+                        rack.size() == 1
+                                ? Map.of(rack.getFirst(), share)
+                                : divide(share, Maps.toMap(rack, federation::weight), _ -> 0, _ -> 1)));
+    }
+
+    Racks racks() {
+        return racks;
+    }
+
+    boolean isAbsent(Member node) {
+        return federation.isAbsent(node);
+    }
+
+    /** Whether two of the site's nodes that should have slots stand in one rack. */
+    boolean sharesRacks(String site) {
+        return rackCounts.getOrDefault(site, 0) < nodesAt(site).size();
+    }
+
+    boolean hasRackForEachCopy(String site) {
+        return rackCounts.getOrDefault(site, 0) >= copiesAt(site);
+    }
+
+    boolean standInEveryRack(String site, List<Member> here) {
+        return racks.count(here) >= rackCounts.getOrDefault(site, 0);
+    }
+
+    /** In how many more racks a slot's holders at a site could stand than they do. */
+    int racksLacking(String site, List<Member> here) {
+        return sharesRacks(site)
+                ? Math.max(0, Math.min(here.size(), rackCounts.getOrDefault(site, 0)) - racks.count(here))
+                : 0;
+    }
+
+    /** Likewise, for all the sites together. */
+    int racksLacking(List<Member> holders) {
+        return holders.stream()
+                .filter(node -> sharesRacks(node.site()))
+                .collect(Collectors.groupingBy(Member::site))
+                .entrySet()
+                .stream()
+                .mapToInt(site -> racksLacking(site.getKey(), site.getValue()))
+                .sum();
     }
 
     /** Whether there are over three sites, and one that should be whole has yet to get some slots. */
@@ -141,7 +199,7 @@ final class TargetShares {
 
     /** In proportion to the weights, as far as each one's bounds allow. The result has the order of the weights. */
     private static <T> Map<T, Double> divide(
-            int copies, Map<T, Double> weights, ToIntFunction<T> least, ToIntFunction<T> most) {
+            double copies, Map<T, Double> weights, ToIntFunction<T> least, ToIntFunction<T> most) {
         double total =
                 weights.values().stream().mapToDouble(Double::doubleValue).sum();
         Map<T, Double> shares = new LinkedHashMap<>(Maps.transformValues(weights, weight -> copies * weight / total));
@@ -156,7 +214,7 @@ final class TargetShares {
                 ? Maps.toMap(over.keySet(), most::applyAsInt)
                 : Maps.toMap(under.keySet(), least::applyAsInt);
         if (!fixed.isEmpty()) {
-            int left =
+            double left =
                     copies - fixed.values().stream().mapToInt(Integer::intValue).sum();
             shares.putAll(divide(left, Maps.filterKeys(weights, key -> !fixed.containsKey(key)), least, most));
             shares.putAll(Maps.transformValues(fixed, Integer::doubleValue));

@@ -39,14 +39,13 @@ public final class MemberWriter {
 
     /** Refuses a name or an address that another node has ({@code BAD_ARGUMENT}). */
     public void join(Member newcomer, double weight, Duration timeout) {
-        join(newcomer, weight, List.of(), timeout);
+        join(newcomer, new MemberSettings(weight, false), List.of(), timeout);
     }
 
     /** @param removed the members whose addresses are free, since their removal is signed */
-    public void join(Member newcomer, double weight, List<String> removed, Duration timeout) {
-        Command.Join.Builder join = Command.Join.newBuilder()
-                .addAllRemoved(removed)
-                .setMember(MemberRegistry.encode(newcomer, new MemberSettings(weight, false)));
+    public void join(Member newcomer, MemberSettings settings, List<String> removed, Duration timeout) {
+        Command.Join.Builder join =
+                Command.Join.newBuilder().addAllRemoved(removed).setMember(MemberRegistry.encode(newcomer, settings));
         Author.Builder author = Author.newBuilder()
                 .setUser(UserNames.AUTHORITY)
                 .setTimeMillis(System.currentTimeMillis())

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +42,10 @@ final class Growing {
     int leastMargin;
 
     Growing(int... nodesBySite) {
-        Federation initialMembers = Samples.federation(nodesBySite);
+        this(Samples.federation(nodesBySite));
+    }
+
+    Growing(Federation initialMembers) {
         map = TileMap.of(initialMembers);
         seats = SeatPlan.of(InitialVoters.of(initialMembers));
     }
@@ -67,6 +71,12 @@ final class Growing {
     Growing setAbsent(String name, boolean isAbsent) {
         map = map.withFederation(
                 federation().with(federation().member(name), MemberSettings.DEFAULT.withAbsent(isAbsent)));
+        return this;
+    }
+
+    Growing change(Member node, UnaryOperator<MemberSettings> change) {
+        map = map.withFederation(
+                federation().with(node, change.apply(federation().settingsOf(node))));
         return this;
     }
 

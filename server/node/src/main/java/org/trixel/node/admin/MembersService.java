@@ -55,6 +55,7 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
         MemberWriter memberWriter = catalog.members();
         switch (request.getChangeCase()) {
             case WEIGHT -> update(request, nodes, old -> old.withWeight(request.getWeight()));
+            case RACK -> update(request, nodes, old -> old.withRack(request.getRack()));
             case DRAINING -> update(request, nodes, old -> old.withDraining(request.getDraining()));
             case LEAVE -> {
                 // Leaving is final, so a repeat needs no proofs.
@@ -182,6 +183,7 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
     static String wordsOf(MembersRequest request) {
         return switch (request.getChangeCase()) {
             case WEIGHT -> "member weight";
+            case RACK -> "member rack";
             case DRAINING -> request.getDraining() ? "member drain" : "member resume";
             case LEAVE -> "member remove";
             case CHANGE_NOT_SET -> "";

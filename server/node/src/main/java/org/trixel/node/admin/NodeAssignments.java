@@ -37,6 +37,7 @@ final class NodeAssignments {
         return status.setName(node.name())
                 .setSite(node.site())
                 .setWeight(federation.weight(node))
+                .setRack(federation.settingsOf(node).rack())
                 .setDraining(!federation.isActive(node))
                 .setAbsent(federation.isAbsent(node))
                 .setSlots(slots.getOrDefault(node, 0L).intValue())

@@ -20,6 +20,7 @@ import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.rebalance.RebalancePlanner;
+import org.trixel.disk.DiskReport;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -31,6 +32,7 @@ import org.trixel.node.maintenance.repair.RepairService;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.piece.simd.VectorKernels;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.DiskStatus;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.NodeStatus;
@@ -162,10 +164,20 @@ final class StatusService {
                         missing.filter(MissingPieces.Total::areAllHinted).isPresent())
                 .setBytesStored(pieces.bytesStored())
                 .setDiskFull(!pieces.hasRoom())
+                .addAllDisks(pieces.disks().stream().map(StatusService::encode).toList())
                 .setLeader(catalog.leads())
                 .setRunningSeat(catalog.runningSeat().map(VoterSeat::id).orElse(""))
                 .setWaitsFor(catalog.waitsFor())
                 .setVectorLoops(vectorLoopUse())
+                .build();
+    }
+
+    private static DiskStatus encode(DiskReport disk) {
+        return DiskStatus.newBuilder()
+                .setPath(disk.path().toString())
+                .setFull(disk.state() == DiskReport.State.FULL)
+                .setBytesStored(disk.bytesStored())
+                .setFault(disk.fault())
                 .build();
     }
 

@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.disk.DiskReport;
 import org.trixel.disk.PieceStore;
 import org.trixel.disk.ScrubMark;
 import org.trixel.model.error.ErrorCode;
@@ -183,6 +184,10 @@ public final class LocalPieces {
 
     public long bytesStored() {
         return store.bytesStored();
+    }
+
+    public List<DiskReport> disks() {
+        return store.disks();
     }
 
     public ScrubMark scrubMark() {

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -166,9 +168,11 @@ final class SiteRelay {
             TilePiece piece = request.getParcel().getPieces(index);
             Tile tile = ModelWire.decode(piece.getTile());
             Set<Member> have = receipts.of(tile);
-            catalog.view().tileMap().candidates(tile, network.self().site()).stream()
+            TileMap map = catalog.view().tileMap();
+            List<Member> able = map.candidates(tile, network.self().site()).stream()
                     .filter(node -> !have.contains(node) && !failed.contains(node) && !absent.contains(node))
-                    .limit(Math.max(0, request.getCopies(index) - have.size()))
+                    .toList();
+            map.takers(tile, able, have, request.getCopies(index) - have.size())
                     .forEach(node -> shares.computeIfAbsent(
                                     node, _ -> request.getParcel().toBuilder().clearPieces())
                             .addPieces(piece));
@@ -188,10 +192,10 @@ final class SiteRelay {
                 .forEach(piece -> byKey.put(
                         new PieceKey(batch, ModelWire.decode(piece.getTile())),
                         piece.getPiece().toByteArray()));
+        // It is signed first, so that it lapses if a disk is lost at any time after the pieces are written or found.
+        Receipt.Builder receipt = catalog.view().blankReceipt(network.self(), catalog.disk());
         pieces.put(batch, byKey);
-        return catalog.view()
-                .blankReceipt(network.self(), catalog.disk())
-                .setTiles(TileSetWire.encode(
+        return receipt.setTiles(TileSetWire.encode(
                         byKey.keySet().stream().map(PieceKey::tile).toList()))
                 .build();
     }

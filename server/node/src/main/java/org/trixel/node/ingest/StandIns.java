@@ -81,7 +81,7 @@ final class StandIns {
                 .keySet();
     }
 
-    /** Adds to the sites with the fewest copies, holders first. It chooses none if the copy rule cannot be met. */
+    /** Adds to the sites with the fewest copies, holders first and then other racks. It chooses none if the copy rule cannot be met. */
     private Set<Member> choose(Tile leaf, Set<Member> copies, Set<Member> able) {
         List<Member> candidates = catalog.federation().sites().stream()
                 .flatMap(site -> catalog.tileMap().candidates(leaf, site).stream())
@@ -91,9 +91,10 @@ final class StandIns {
         while (!catalog.copyRule().isMet(all)) {
             Optional<Member> next = candidates.stream()
                     .filter(node -> !all.contains(node))
-                    .min(Comparator.comparingLong(node -> all.stream()
-                            .filter(other -> other.site().equals(node.site()))
-                            .count()));
+                    .min(Comparator.comparingLong((Member node) -> all.stream()
+                                    .filter(other -> other.site().equals(node.site()))
+                                    .count())
+                            .thenComparing(node -> !catalog.tileMap().isWellPlaced(node, leaf, all)));
             if (next.isEmpty()) {
                 return Set.of();
             }

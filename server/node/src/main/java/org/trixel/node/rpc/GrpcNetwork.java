@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -79,6 +81,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private volatile Supplier<Federation> members;
     private volatile Predicate<Member> isVoter = _ -> false;
     private volatile IntSupplier format = () -> 0;
+    private volatile DoubleUnaryOperator siteRepairRate = configured -> configured;
     private volatile Gateways knownGateways;
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
     private volatile Predicate<String> isRevoked = _ -> false;
@@ -104,7 +107,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         this.self = self;
         this.dialer = dialer;
         this.routes = routes;
-        this.repairRateLimiter = new RepairRateLimiter(() -> repairBytesPerSecond
+        this.repairRateLimiter = new RepairRateLimiter(() -> siteRepairRate.applyAsDouble(repairBytesPerSecond)
                 / Math.max(1, members.get().membersAt(self.site()).size()));
         knownGateways = new Gateways(initialMembers, self);
         new CallForwarder(this, routes, this::presentMember).route();
@@ -116,6 +119,14 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         members = catalog::federation;
         format = catalog::format;
         isVoter = node -> catalog.voters().contains(node);
+    }
+
+    /** @param mbit takes the place of the configured rate of repairs whenever it is above 0 */
+    public void followRepairRate(DoubleSupplier mbit) {
+        siteRepairRate = configured -> {
+            double set = mbit.getAsDouble();
+            return set > 0 ? set * 1e6 / Byte.SIZE : configured;
+        };
     }
 
     /** These nodes get no further call, even on a connection that is open, whatever the catalog says. */

@@ -21,9 +21,10 @@ public final class RepairRateLimiter {
     private static final class Link {
         long freeAtNanos;
         long othersBytes;
+        double nanosPerByte = 1;
     }
 
-    /** @param bytesPerSecond this node's share of its site's budget, which changes as nodes come and go */
+    /** @param bytesPerSecond this node's share of its site's budget, which changes as nodes come and go, and by command */
     public RepairRateLimiter(DoubleSupplier bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
     }
@@ -33,12 +34,19 @@ public final class RepairRateLimiter {
         links.computeIfAbsent(site, _ -> new Link()).othersBytes += bytes;
     }
 
+    /** The present rate. A wait that was given at another is to be stretched or shortened in proportion. */
+    public double bytesPerSecond() {
+        return bytesPerSecond.getAsDouble();
+    }
+
     /** Reserves the link for repair's bytes, and says how long to wait before sending them. */
     public synchronized Duration reserve(String site, long bytes) {
         Link link = links.computeIfAbsent(site, _ -> new Link());
         long now = clock.elapsed().toNanos();
         double nanosPerByte = 1e9 / bytesPerSecond.getAsDouble();
-        long start = Math.max(now, link.freeAtNanos);
+        // What was reserved at another rate takes as long as it does at this one.
+        long start = now + (long) (Math.max(0, link.freeAtNanos - now) * (nanosPerByte / link.nanosPerByte));
+        link.nanosPerByte = nanosPerByte;
         link.freeAtNanos = start + (long) (Math.min(bytes + link.othersBytes, MAX_SLOWDOWN * bytes) * nanosPerByte);
         link.othersBytes = 0;
         return Duration.ofNanos(start - now);

@@ -2,6 +2,7 @@ package org.trixel.node.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RepairRateLimiterTest {
@@ -13,6 +14,17 @@ class RepairRateLimiterTest {
         assertThat(budget.reserve("b", 3600)).isZero();
         assertThat(budget.reserve("b", 3600).toMinutes()).isBetween(55L, 60L);
         assertThat(budget.reserve("c", 3600)).isZero();
+    }
+
+    @Test
+    void aNewRateHoldsForWhatIsReservedAlready() {
+        AtomicLong rate = new AtomicLong(1);
+        RepairRateLimiter changing = new RepairRateLimiter(rate::get);
+        changing.reserve("b", 100 * 3600);
+        rate.set(100);
+        assertThat(changing.reserve("b", 0).toMinutes()).isBetween(55L, 60L);
+        rate.set(50);
+        assertThat(changing.reserve("b", 0).toMinutes()).isBetween(110L, 120L);
     }
 
     @Test

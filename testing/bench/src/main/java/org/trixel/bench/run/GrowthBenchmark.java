@@ -22,6 +22,7 @@ import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.FederationStatus;
@@ -88,7 +89,7 @@ public final class GrowthBenchmark {
                 first = awaitRest();
                 InterruptibleWaits.sleep(warmUp.plus(quiet));
                 began = Instant.now();
-                cluster.addNodes(newcomers, 1);
+                cluster.addNodes(newcomers, MemberSettings.DEFAULT);
                 last = awaitRest();
                 ended = Instant.now();
                 InterruptibleWaits.sleep(quiet);

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.model.federation.Federation;
@@ -25,6 +27,7 @@ public final class Cluster {
     private final World world;
     private final Path folder;
     private final Federation federation;
+    private final Function<Member, String> rackOf;
     private final Links links;
     private final Sockets sockets;
     private final CatalogLog log;
@@ -45,14 +48,21 @@ public final class Cluster {
     }
 
     public Cluster(Host director, Path folder, int nodesPerSite, Tiling tiling) {
+        this(director, folder, nodesPerSite, tiling, _ -> "");
+    }
+
+    /** @param rackOf gives the rack with which a node is founded, or joins */
+    public Cluster(Host director, Path folder, int nodesPerSite, Tiling tiling, Function<Member, String> rackOf) {
+        this.rackOf = rackOf;
         this.world = director.world();
         this.folder = folder;
-        federation = new Federation(
+        Federation founders = new Federation(
                 Stream.of("a", "b", "c")
                         .flatMap(
                                 site -> IntStream.rangeClosed(1, nodesPerSite).mapToObj(number -> member(site, number)))
                         .toList(),
                 tiling);
+        federation = founders.withRacks(founders.members().stream().collect(Collectors.toMap(Member::name, rackOf)));
         links = new Links(world.dice());
         sockets = new Sockets(world, links);
         log = new CatalogLog(director, links, federation);
@@ -145,6 +155,10 @@ public final class Cluster {
 
     public CatalogLog log() {
         return log;
+    }
+
+    String rackOf(Member member) {
+        return rackOf.apply(member);
     }
 
     Path folder() {

@@ -40,6 +40,8 @@ public final class Disk {
     private final Set<PieceKey> inDoubt = new HashSet<>();
     private final Map<PieceKey, Long> lastBootBeforeLoss = new HashMap<>();
     private final Consumer<PieceKey> onDrop;
+    private Optional<Opened> lastOpened = Optional.empty();
+    private Runnable afterNextPut = () -> {};
     private int fillers;
     private int hangs;
     private int failures;
@@ -97,6 +99,11 @@ public final class Disk {
         return () -> slowness = Duration.ZERO;
     }
 
+    /** Runs once, on the thread of a put that has succeeded, before that returns. */
+    public void afterNextPut(Runnable action) {
+        afterNextPut = action;
+    }
+
     public void rot(PieceKey key) {
         if (isIntact(key)) {
             byte[] bytes = requireNonNull(pieces.get(key)).clone();
@@ -106,6 +113,31 @@ public final class Disk {
             rotten.add(bytes);
             lastBootBeforeLoss.put(key, Long.MAX_VALUE);
         }
+    }
+
+    /** As when one of several disks fails, and the store notices at once. Returns what brings its pieces back. */
+    Runnable loseShare(int share, int shares, long boot) {
+        Map<PieceKey, byte[]> lost = new LinkedHashMap<>();
+        List<PieceKey> all = keys();
+        for (int place = share; place < all.size(); place += shares) {
+            PieceKey key = all.get(place);
+            if (isIntact(key)) {
+                lost.put(key, requireNonNull(pieces.remove(key)));
+                inDoubt.remove(key);
+                lastBootBeforeLoss.put(key, boot);
+            }
+        }
+        tell(PieceStore.Listener::rebuilt);
+        tell(PieceStore.Listener::lostDisk);
+        return () -> {
+            lost.keySet().removeIf(pieces::containsKey);
+            lost.forEach(this::write);
+            tell(PieceStore.Listener::rebuilt);
+        };
+    }
+
+    private void tell(Consumer<PieceStore.Listener> news) {
+        lastOpened.ifPresent(opened -> opened.listeners.forEach(news));
     }
 
     Map<PieceKey, byte[]> image() {
@@ -127,7 +159,8 @@ public final class Disk {
     }
 
     PieceStore openedBy(Host host) {
-        return new Opened(host);
+        lastOpened = Optional.of(new Opened(host));
+        return lastOpened.get();
     }
 
     private void awaitAnswer(ErrorCode onFailure) {
@@ -186,6 +219,9 @@ public final class Disk {
                                 listener -> listener.added(key.batch().ingest())));
             });
             InterruptibleWaits.join(synced);
+            Runnable after = afterNextPut;
+            afterNextPut = () -> {};
+            after.run();
         }
 
         @Override

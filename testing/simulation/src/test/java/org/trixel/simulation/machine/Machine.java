@@ -14,6 +14,7 @@ import org.trixel.catalog.v1.Registration;
 import org.trixel.compute.reuse.ReusePolicy;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.node.Node;
 import org.trixel.node.NodeServices;
@@ -82,6 +83,10 @@ public final class Machine {
         disk = new Disk(world, cluster::dropped);
         renewIncarnation();
         boot();
+    }
+
+    MemberSettings joinsWith() {
+        return MemberSettings.DEFAULT.withRack(cluster.rackOf(member));
     }
 
     public Member member() {
@@ -177,9 +182,18 @@ public final class Machine {
         incarnation = Long.toHexString(world.dice().next());
     }
 
-    private void boot() {
+    /** Loses one of so many disks, and its process goes on. Returns what brings that disk back. */
+    public Runnable loseOneDiskOf(int disks) {
+        return disk.loseShare(world.dice().between(0, disks - 1), disks, boots);
+    }
+
+    void countStart() {
         starts++;
         boots++;
+    }
+
+    private void boot() {
+        countStart();
         Host process = new Host(world, member.name(), member.site());
         host = process;
         process.start(() -> assemble(process));

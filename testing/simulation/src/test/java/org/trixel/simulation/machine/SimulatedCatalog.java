@@ -40,6 +40,7 @@ final class SimulatedCatalog extends LoggedCatalog {
     private final CatalogReplica replica;
     private final List<Runnable> listeners = new ArrayList<>();
     private boolean ready;
+    private boolean isLapseDue;
 
     SimulatedCatalog(Machine machine, Host host, CatalogLog log, KeyValueStore store, Federation federation) {
         super(host::start);
@@ -85,9 +86,13 @@ final class SimulatedCatalog extends LoggedCatalog {
      */
     private void register() {
         if (view().federation().find(machine.member().name()).isEmpty()) {
-            members().join(machine.member(), 1, FOR_EVER);
+            members().join(machine.member(), machine.joinsWith(), List.of(), FOR_EVER);
         }
         while (!view().federation().hasLeft(machine.member())) {
+            if (isLapseDue) {
+                isLapseDue = false;
+                machine.countStart();
+            }
             Registration start = machine.registration();
             if (!replica.isRegistered(start)) {
                 write(Command.newBuilder().setRegister(start).build(), FOR_EVER);
@@ -98,7 +103,7 @@ final class SimulatedCatalog extends LoggedCatalog {
             }
             while (ready) {
                 InterruptibleWaits.sleep(POLL_INTERVAL);
-                ready = replica.isRegistered(start);
+                ready = !isLapseDue && replica.isRegistered(start);
             }
         }
     }
@@ -133,7 +138,12 @@ final class SimulatedCatalog extends LoggedCatalog {
 
     @Override
     public boolean isReady() {
-        return ready;
+        return ready && !isLapseDue;
+    }
+
+    @Override
+    public void lapseReceipts() {
+        isLapseDue = true;
     }
 
     @Override

@@ -111,6 +111,33 @@ final class Nemesis {
         undo.run();
     }
 
+    /** Likewise, but the doomed lose one of their disks, while an entry that counts on them may be held back. Half of the disks return. */
+    void loseDisksAt(Growth growth) {
+        if (dice.chance(0.3)) {
+            strike();
+            return;
+        }
+        Runnable release;
+        if (dice.chance(0.5)) {
+            release = ambush.holderOfReceipts().freeze();
+            cluster.world().count("disks lost under receipts");
+        } else {
+            Command.KindCase kind = dice.pick(growth.entries());
+            release = cluster.log().holdBack(kind);
+            ambush.awaitProposal(kind);
+        }
+        cluster.world().note("FAULT: the doomed lose a disk");
+        int disks = dice.between(1, 3);
+        Runnable bringBack = all(doomed, machine -> machine.loseOneDiskOf(disks));
+        InterruptibleWaits.sleep(dice.millis(30, 4000));
+        release.run();
+        InterruptibleWaits.sleep(dice.millis(30, 10_000));
+        if (dice.chance(0.5)) {
+            cluster.world().count("lost disks returned");
+            bringBack.run();
+        }
+    }
+
     /** Likewise with a fault of any kind, such as the loss of a site or of the client. */
     void strikeAtAnyOf(List<Command.KindCase> entries, List<String> steps) {
         if (dice.chance(0.5)) {

@@ -126,6 +126,28 @@ final class Scenario {
         play();
     }
 
+    void playWithRacks(int racks, boolean namesLate, boolean heals) {
+        RackLosses script = new RackLosses(cluster, requests, users, racks);
+        if (namesLate) {
+            changeOfMembers = roster -> {
+                script.name();
+                roster.change();
+                script.name();
+            };
+        } else if (heals) {
+            outages = Optional.of(new Healing(cluster, requests, users));
+        } else if (!growth.reshapes()) {
+            // Only the planner moves slots then, and it has no excuse.
+            cluster.log().onEntry(_ -> script.checkApartIfMoved());
+            world.count("racks checked at every entry");
+        }
+        beforeTheLoss = () -> {
+            script.loseARackAtEachSite();
+            awaitOrder(false);
+        };
+        play();
+    }
+
     /** Two nodes that are left of a wide site lack most tiles, so their jobs have scans sent to other sites. */
     void playAndLoseMostOfASite() {
         play();

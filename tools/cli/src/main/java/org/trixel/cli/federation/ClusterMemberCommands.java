@@ -41,6 +41,9 @@ final class ClusterMemberCommands {
         @Option(names = "--weight", paramLabel = "W", description = "Its capacity, relative to others' (default: 1).")
         double weight = MemberSettings.DEFAULT.weight();
 
+        @Option(names = "--rack", paramLabel = "R", description = "Its rack (default: the emptiest of `up --racks`).")
+        String rack = "";
+
         @Option(names = "--count", paramLabel = "N", description = "How many to add (default: 1).")
         int count = 1;
 
@@ -52,7 +55,8 @@ final class ClusterMemberCommands {
             }
             List<LocalNode> added;
             try (var _ = new ProgressLine(terminal(), "Starting " + HumanFormat.count(count, "node"))) {
-                added = LocalCluster.open(dir).addNodes(Collections.nCopies(count, site), weight);
+                added = LocalCluster.open(dir)
+                        .addNodes(Collections.nCopies(count, site), new MemberSettings(weight, false).withRack(rack));
             }
             terminal()
                     .answer(

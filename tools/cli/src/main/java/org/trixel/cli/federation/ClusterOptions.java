@@ -24,6 +24,9 @@ public final class ClusterOptions {
             description = "Default: 5. It takes 3 sites of 5 to survive the loss of a site and two more nodes.")
     Optional<Integer> nodesPerSite = Optional.empty();
 
+    @Option(names = "--racks", paramLabel = "N", description = "Deals each site's nodes over so many racks.")
+    Optional<Integer> racks = Optional.empty();
+
     /**
      * This and {@code --wan-mbit} turn the link emulator on, which shows what distance costs; it gains no speed. Off
      * since it slows every call between sites, and is one more process. Give them to time or test a federation as if
@@ -64,6 +67,9 @@ public final class ClusterOptions {
             description = "Each node's (default: enough to fill the machine).")
     Optional<Integer> processors = Optional.empty();
 
+    @Option(names = "--disks", paramLabel = "N", description = "Gives each node so many folders that share its pieces.")
+    Optional<Integer> disks = Optional.empty();
+
     @Option(names = "--max-result-bytes", paramLabel = "N", description = "Refuses jobs with a larger result.")
     Optional<Long> maxResultBytes = Optional.empty();
 
@@ -95,6 +101,8 @@ public final class ClusterOptions {
                         maxCrossSiteBytes.orElse(base.limits().crossSiteBytes())),
                 heap.orElse(base.heap()),
                 sweepAfter.map(Duration::toMillis).orElse(base.sweepAfterMillis()),
-                processors.orElse(base.processors()));
+                processors.orElse(base.processors()),
+                disks.orElse(base.disks()),
+                racks.orElse(base.racks()));
     }
 }

@@ -30,7 +30,9 @@ import picocli.CommandLine.Parameters;
         name = "configure",
         description = "Writes the configurations and certificates of a federation on real machines.")
 public final class ConfigureCommand extends AnsweringCommand {
-    @Parameters(paramLabel = "HOSTS", description = "A file with a line for each node: its site, and its host.")
+    @Parameters(
+            paramLabel = "HOSTS",
+            description = "A file with a line for each node: its site, its host, and perhaps rack=NAME.")
     Path hosts;
 
     @Option(
@@ -71,13 +73,9 @@ public final class ConfigureCommand extends AnsweringCommand {
 
     @Override
     public void run() {
-        List<Member> members = HostsFile.members(readHosts(), port);
-        new Deployment(
-                        new Federation(members, new Tiling(tileLevel, bucket.toMillis())),
-                        data,
-                        retention.applyTo(RetentionPolicy.DEFAULT),
-                        allowSmall)
-                .writeTo(output);
+        Federation federation = HostsFile.federation(readHosts(), port, new Tiling(tileLevel, bucket.toMillis()));
+        List<Member> members = federation.members();
+        new Deployment(federation, data, retention.applyTo(RetentionPolicy.DEFAULT), allowSmall).writeTo(output);
         terminal().answer(Map.of("nodes", members), () ->
                 """
                 Wrote a folder for each of %s to %s. Copy each to its host, and run there:

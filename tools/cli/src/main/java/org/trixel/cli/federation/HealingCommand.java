@@ -1,8 +1,11 @@
 package org.trixel.cli.federation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.model.error.ErrorCode;
@@ -12,11 +15,11 @@ import org.trixel.protocol.v1.HealingSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code trixel healing}: shows or changes when a node that stays down is made up for, for the whole federation. */
+/** {@code trixel healing}: shows or changes when a node that stays down is made up for, and the rate of repairs. */
 @Command(
         name = "healing",
         sortOptions = false,
-        description = "Shows when a node that stays down is made up for, or changes that.")
+        description = "Shows when a node that stays down is made up for and how fast repairs may be, or changes that.")
 public final class HealingCommand extends ClientCommand {
     @Option(
             names = "--replace-after",
@@ -34,11 +37,33 @@ public final class HealingCommand extends ClientCommand {
     @Option(names = "--off", description = "Stops that, as for planned work on a machine.")
     boolean off;
 
-    record Report(boolean enabled, String replaceAfter) {
+    @Option(
+            names = "--repair-mbit",
+            paramLabel = "N",
+            description = "What a whole site may send to another for repairs, in Mbit/s (at first: as in node.yaml).")
+    Optional<Double> repairMbit = Optional.empty();
+
+    @Option(names = "--reset-repair-mbit", description = "Lets each node go by its node.yaml again.")
+    boolean resetsRepairMbit;
+
+    /** @param repairMbit null while each node goes by its configuration */
+    record Report(
+            boolean enabled,
+            String replaceAfter,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Double repairMbit) {
         String describe() {
             return HumanFormat.table(List.of(
                     List.of("healing", enabled ? "on" : "off"),
-                    List.of("makes up for a node", "that has been down for " + replaceAfter)));
+                    List.of("makes up for a node", "that has been down for " + replaceAfter),
+                    List.of(
+                            "repairs between sites",
+                            repairMbit == null
+                                    ? "as in each node.yaml"
+                                    : BigDecimal.valueOf(repairMbit)
+                                                    .stripTrailingZeros()
+                                                    .toPlainString() + " Mbit/s at most")));
         }
     }
 
@@ -47,14 +72,24 @@ public final class HealingCommand extends ClientCommand {
         if (on && off) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Give --on or --off, not both.");
         }
+        if (repairMbit.isPresent() && (resetsRepairMbit || !(repairMbit.get() > 0))) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Give either --repair-mbit, above 0, or --reset-repair-mbit.");
+        }
         HealingSettings.Builder change = HealingSettings.newBuilder();
+        if (repairMbit.isPresent() || resetsRepairMbit) {
+            change.setRepairMbit(repairMbit.orElse(0.0));
+        }
         if (on || off) {
             change.setEnabled(on);
         }
         replaceAfter.map(Duration::toMillis).ifPresent(change::setReplaceAfterMillis);
         HealingSettings settings =
                 request("Asking the catalog", (client, _) -> client.members().healing(change.build()));
-        Report report = new Report(settings.getEnabled(), Durations.format(settings.getReplaceAfterMillis()));
+        Report report = new Report(
+                settings.getEnabled(),
+                Durations.format(settings.getReplaceAfterMillis()),
+                settings.getRepairMbit() > 0 ? settings.getRepairMbit() : null);
         terminal().answer(report, report::describe);
     }
 }

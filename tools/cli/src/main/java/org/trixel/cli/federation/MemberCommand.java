@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             MemberCommand.Join.class,
             MemberCommand.Weight.class,
+            MemberCommand.Rack.class,
             MemberCommand.Drain.class,
             MemberCommand.Resume.class,
             MemberCommand.Remove.class
@@ -64,6 +65,9 @@ public final class MemberCommand {
         @Option(names = "--weight", paramLabel = "W", description = "Its capacity, relative to others' (default: 1).")
         double weight = MemberSettings.DEFAULT.weight();
 
+        @Option(names = "--rack", paramLabel = "R", description = "The rack in which it stands.")
+        String rack = "";
+
         @Option(
                 names = "--port",
                 paramLabel = "N",
@@ -73,7 +77,11 @@ public final class MemberCommand {
         @Override
         public void run() {
             Member node = Deployment.join(
-                    folder, site, host, port.map(OptionalInt::of).orElseGet(OptionalInt::empty), weight);
+                    folder,
+                    site,
+                    host,
+                    port.map(OptionalInt::of).orElseGet(OptionalInt::empty),
+                    new MemberSettings(weight, false).withRack(rack));
             terminal().answer(Map.of("nodes", List.of(node)), () ->
                     """
                     Wrote %s. Copy it to %s, and run there:
@@ -98,6 +106,23 @@ public final class MemberCommand {
                             "Setting the weight",
                             (client, _) -> client.members().setWeight(List.of(name), weight)),
                     "weight %s. 'trixel status' shows how far rebalancing has come.".formatted(weight));
+        }
+    }
+
+    @Command(name = "rack", description = "Says in which rack nodes stand. Copies and seats follow in the background.")
+    static final class Rack extends ChangingCommand {
+        @Parameters(index = "0", paramLabel = "NAME", split = ",", description = NAMES)
+        List<String> names;
+
+        @Parameters(index = "1", paramLabel = "RACK", description = "Its name at their site, or '' for none.")
+        String rack;
+
+        @Override
+        public void run() {
+            answer(
+                    request("Setting the rack", (client, _) -> client.members().setRack(names, rack)),
+                    "%s. 'trixel status' shows how far rebalancing has come."
+                            .formatted(rack.isEmpty() ? "no rack" : "rack " + rack));
         }
     }
 

@@ -2,6 +2,7 @@ package org.trixel.cli.federation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.MembersClient;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.v1.DiskStatus;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
@@ -66,9 +68,18 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
         }
     }
 
+    /** @param state "ok", "full" or "failed" */
+    record DiskRow(String path, String state, long bytesStored, String fault) {
+        static DiskRow of(DiskStatus disk) {
+            String state = !disk.getFault().isEmpty() ? "failed" : disk.getFull() ? "full" : "ok";
+            return new DiskRow(disk.getPath(), state, disk.getBytesStored(), disk.getFault());
+        }
+    }
+
     record NodeRow(
             String name,
             String site,
+            @Nullable String rack,
             boolean voter,
             boolean idleSeat,
             boolean leader,
@@ -83,6 +94,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
             long bytesStored,
             boolean diskFull,
             String diskFault,
+            List<DiskRow> disks,
             Repaired repaired,
             @Nullable Long scrubAgeSeconds,
             String vectorLoops) {
@@ -90,6 +102,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
             return new NodeRow(
                     node.getName(),
                     node.getSite(),
+                    Strings.emptyToNull(node.getRack()),
                     node.getVoter(),
                     node.getHasIdleSeat(),
                     node.getLeader(),
@@ -104,6 +117,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
                     node.getBytesStored(),
                     node.getDiskFull(),
                     node.getDiskFault(),
+                    node.getDisksList().stream().map(DiskRow::of).toList(),
                     new Repaired(
                             node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()),
                     node.hasScrubAgeSeconds() ? node.getScrubAgeSeconds() : null,
@@ -125,7 +139,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
         List<String> cells() {
             return List.of(
                     name,
-                    site,
+                    rack == null ? site : site + ", " + rack,
                     voter ? "yes" : idleSeat ? "no: idle seat" : "",
                     BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString(),
                     Integer.toString(slots),
@@ -233,6 +247,15 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
                     .collect(Collectors.joining());
         }
 
+        private String describeLostDisks() {
+            return nodes.stream()
+                    .flatMap(node -> node.disks().stream()
+                            .filter(disk -> !disk.fault().isEmpty())
+                            .map(disk -> "%s does without its FAILED DISK %s: %s.\n\n"
+                                    .formatted(node.name(), disk.path(), disk.fault())))
+                    .collect(Collectors.joining());
+        }
+
         private String describeNodes() {
             String full = disksFull == 0 ? "" : "; %d with a FULL DISK, which takes no more data".formatted(disksFull);
             return nodesUp + " up, " + nodesDown + " down" + full;
@@ -243,7 +266,7 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
                     new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "WEIGHT", "SLOTS", "STATE", "STORED")));
             nodes.forEach(node -> rows.add(node.cells()));
             return HumanFormat.table(rows) + "\n\n"
-                    + describeDiskFaults() + describeWaits()
+                    + describeDiskFaults() + describeLostDisks() + describeWaits()
                     + HumanFormat.table(List.of(
                             List.of("version", version + (catalogAvailable ? "" : UNAVAILABLE)),
                             List.of("nodes", describeNodes()),

@@ -40,8 +40,8 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
             return 0;
         }
         checkMayJoin(federation, newcomer, join.getRemovedList());
-        return save(
-                federation.with(newcomer, new MemberSettings(join.getMember().getWeight(), false)));
+        MemberSettings settings = MemberRegistry.settingsOf(join.getMember());
+        return save(federation.with(newcomer, settings.withDraining(false).withAbsent(false)));
     }
 
     /** For a node that is no member. Refuses with {@code BAD_ARGUMENT}. */

@@ -17,6 +17,8 @@ import org.trixel.protocol.v1.SplitSettingsProto;
 final class SettingsCommands {
     private static final Duration MAX_QUIET = Duration.ofDays(365);
     private static final Duration MAX_REPLACE_AFTER = Duration.ofDays(365);
+    private static final double MIN_REPAIR_MBIT = 0.001;
+    private static final int MAX_REPAIR_MBIT = 10_000_000;
 
     private SettingsCommands() {}
 
@@ -53,6 +55,15 @@ final class SettingsCommands {
         if (change.getReplaceAfterMillis() < 0 || change.getReplaceAfterMillis() > MAX_REPLACE_AFTER.toMillis()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "--replace-after must be from 0s to %dd.", MAX_REPLACE_AFTER.toDays());
+        }
+        double mbit = change.getRepairMbit();
+        if (mbit != 0 && !(mbit >= MIN_REPAIR_MBIT && mbit <= MAX_REPAIR_MBIT)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "--repair-mbit must be from %s to %d, not %s.",
+                    MIN_REPAIR_MBIT,
+                    MAX_REPAIR_MBIT,
+                    mbit);
         }
         HealingSettings.Builder settings = transition.head().getHealingBuilder();
         checkNotLate("healing", change.getLogIndex(), settings.getLogIndex());

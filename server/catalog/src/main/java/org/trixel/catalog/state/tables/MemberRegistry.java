@@ -54,6 +54,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
                 .setWeight(memberSettings.weight())
                 .setDraining(memberSettings.draining())
                 .setAbsent(memberSettings.absent())
+                .setRack(memberSettings.rack())
                 .build();
     }
 
@@ -62,7 +63,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
     }
 
     public static MemberSettings settingsOf(MemberRecord record) {
-        return new MemberSettings(record.getWeight(), record.getDraining(), record.getAbsent());
+        return new MemberSettings(record.getWeight(), record.getDraining(), record.getAbsent(), record.getRack());
     }
 
     public static MemberRegistry decode(MemberRegistryRecord record, Tiling tiling) {

@@ -100,8 +100,9 @@ public final class Rebalancer implements MaintenancePlanner {
             }
             return;
         }
-        // Among over three sites, a draining node keeps its slots for a while if it is up.
+        // Among over three sites, or with racks, a draining node keeps its slots for a while if it is up.
         List<Member> needed = map.federation().sites().size() > InitialVoters.SITES
+                        || !map.federation().racksByName().isEmpty()
                 ? map.federation().members()
                 : map.federation().active();
         Set<Member> available = availableOf(needed, map);

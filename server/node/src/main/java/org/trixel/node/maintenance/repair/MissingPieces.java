@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.view.StoredBatch;
@@ -52,6 +53,9 @@ public final class MissingPieces {
         private final BitSet pendingSlots = new BitSet(0);
         private long pieces;
         private long pendingPieces;
+        /** Those of {@link #pieces} that are no supplements. Only kept for one batch. */
+        private long atRisk;
+
         private boolean areAllHinted = true;
 
         void add(ExpectedPiece expected) {
@@ -59,6 +63,7 @@ public final class MissingPieces {
                 pendingPieces++;
             } else {
                 pieces++;
+                atRisk += expected.isSupplement() ? 0 : 1;
                 areAllHinted = areAllHinted
                         && (expected.isSupplement()
                                 || !expected.batch()
@@ -109,6 +114,8 @@ public final class MissingPieces {
      */
     private final NavigableMap<Long, Shortfall> unlisted = new ConcurrentSkipListMap<>();
 
+    private final AtomicLong found = new AtomicLong();
+
     MissingPieces(ExpectedPieces expectedPieces, Predicate<PieceKey> isHere, Predicate<ExpectedPiece> isExcused) {
         this.isExcused = isExcused;
         this.expectedPieces = expectedPieces;
@@ -121,6 +128,8 @@ public final class MissingPieces {
      */
     synchronized boolean review(DatasetId dataset, StoredBatch batch) {
         Shortfall shortfall = shortfallOf(dataset, batch);
+        Shortfall known = listed.get(BatchPosition.of(batch));
+        found.addAndGet(Math.max(0, shortfall.atRisk - (known == null ? 0 : known.atRisk)));
         if (!tryToList(BatchPosition.of(batch), shortfall)) {
             unlisted.merge(batch.serial() - batch.serial() % SERIALS_PER_RANGE, shortfall, Shortfall::plus);
         }
@@ -149,6 +158,11 @@ public final class MissingPieces {
             return false;
         }
         return true;
+    }
+
+    /** How many pieces in use have been found missing since the start. Those of unlisted batches may count again. */
+    long piecesFound() {
+        return found.get();
     }
 
     boolean isEmpty() {

@@ -37,6 +37,7 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.ReplyBatcher;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.node.rpc.ReplicaLocator;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -545,7 +546,7 @@ public final class PieceFetcher {
             if (!isSameSite) {
                 long bytes =
                         ready.stream().mapToLong(copy -> copy.getPiece().size()).sum();
-                awaitBudget(network.repairRateLimiter().reserve(caller.site(), bytes), replies);
+                awaitBudget(caller.site(), bytes, replies);
             }
             replies.accept(CopiedPieces.newBuilder().addAllPieces(ready).build());
         });
@@ -564,11 +565,18 @@ public final class PieceFetcher {
     }
 
     /** Sends empty replies meanwhile, so that the caller does not take the wait for a stall. */
-    private static void awaitBudget(Duration wait, Consumer<CopiedPieces> replies) {
-        IdleTimeout time = new IdleTimeout(wait);
+    private void awaitBudget(String site, long bytes, Consumer<CopiedPieces> replies) {
+        RepairRateLimiter budget = network.repairRateLimiter();
+        double rate = budget.bytesPerSecond();
+        IdleTimeout time = new IdleTimeout(budget.reserve(site, bytes));
         while (time.left().compareTo(MAX_SILENT_WAIT) > 0) {
             InterruptibleWaits.sleep(MAX_SILENT_WAIT);
             replies.accept(CopiedPieces.getDefaultInstance());
+            double newRate = budget.bytesPerSecond();
+            if (newRate != rate) {
+                time = new IdleTimeout(Duration.ofMillis((long) (time.left().toMillis() * rate / newRate)));
+                rate = newRate;
+            }
         }
         InterruptibleWaits.sleep(time.left());
     }

@@ -64,6 +64,7 @@ public final class RepairService implements AutoCloseable {
     private final AntiEntropyScan antiEntropyScan;
     private final LogReplayBarrier replay;
     private final Scrubber scrubber;
+    private final LossReporter lossReporter = new LossReporter();
     private final Semaphore fetchDue = new Semaphore(0);
 
     /**
@@ -104,7 +105,7 @@ public final class RepairService implements AutoCloseable {
         pieces.onLoss(antiEntropyScan::noteLoss);
         scrubber = new Scrubber(expectedPieces, unexpectedPieces::all, pieces, replay, this::reviewAfterScrub);
         threads = List.of(
-                loop("anti-entropy-scan", delay, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
+                loop("anti-entropy-scan", delay, () -> whenDue(antiEntropyScan.due(), this::survey)),
                 loop("re-replication", delay, () -> whenDue(fetchDue, this::fetch)),
                 loop("scrubber", delay, scrubber::restAndScrub));
     }
@@ -130,6 +131,10 @@ public final class RepairService implements AutoCloseable {
                 "trixel_missing_pieces",
                 "Pieces that this node should hold, and lacks.",
                 missingPieces.total().pieces());
+        metrics.counter(
+                "trixel_pieces_found_missing",
+                "Pieces that this node should have held, and found that it lacked.",
+                missingPieces.piecesFound());
         metrics.counter("trixel_repaired_pieces", "Pieces that repair has fetched.", fetched.getRepairedPieces());
         Map.of("this_site", fetched.getRepairBytesWithinSite(), "other_sites", fetched.getRepairBytesCrossSite())
                 .forEach((source, bytes) ->
@@ -196,6 +201,11 @@ public final class RepairService implements AutoCloseable {
                     name,
                     HaloExchange.MAX_SUPPLEMENT_BYTES >> 20);
         });
+    }
+
+    private void survey() {
+        antiEntropyScan.run();
+        lossReporter.report(missingPieces.piecesFound(), missingPieces.isEmpty());
     }
 
     private void review(DatasetId dataset, StoredBatch batch) {
@@ -268,6 +278,7 @@ public final class RepairService implements AutoCloseable {
         ofSupplements.flush();
         if (missingPieces.isEmpty()) {
             pieceFetcher.endRefill();
+            lossReporter.report(missingPieces.piecesFound(), /* isWhole= */ true);
         }
         // A holder's return must be seen, or its next outage would be taken for the same one.
         if (pieceFetcher.reviewOutages() || !missingPieces.isEmpty()) {

@@ -6,6 +6,7 @@ import static org.trixel.node.rpc.FakeNetwork.A2;
 import static org.trixel.node.rpc.FakeNetwork.B1;
 import static org.trixel.node.rpc.FakeNetwork.B2;
 
+import com.google.common.util.concurrent.AtomicDouble;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +48,8 @@ class PieceFetcherTest {
     @Test
     void onlyAPieceForAnotherSiteComesOutOfTheBudget(@TempDir Path folder) {
         // A byte an hour, so that the time which the test itself takes does not show.
-        RepairRateLimiter budget = new RepairRateLimiter(() -> 1.0 / 3600);
+        AtomicDouble rate = new AtomicDouble(1.0 / 3600);
+        RepairRateLimiter budget = new RepairRateLimiter(rate::get);
         Federation federation = new Federation(List.of(A1, A2, B1, B2), Tiling.DEFAULT);
         PieceKey key =
                 new PieceKey(new BatchId(UUID.randomUUID(), 0), new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0)));
@@ -71,10 +73,17 @@ class PieceFetcherTest {
                     _ -> {});
             pieceFetcher.serve(A2, request, copies::add);
             pieceFetcher.serve(B1, request, copies::add);
+            assertThat(copies).hasSize(2);
+            assertThat(budget.reserve(A2.site(), 1)).isZero();
+            assertThat(budget.reserve(B1.site(), 1).toHours()).isEqualTo(PIECE.length - 1);
+
+            // This copy would wait for days, had the rate not been raised at its first sign of life.
+            pieceFetcher.serve(B1, request, reply -> {
+                rate.set(1e9);
+                copies.add(reply);
+            });
         }
-        assertThat(copies).hasSize(2);
-        assertThat(budget.reserve(A2.site(), 1)).isZero();
-        assertThat(budget.reserve(B1.site(), 1).toHours()).isEqualTo(PIECE.length - 1);
+        assertThat(copies).extracting(CopiedPieces::getPiecesCount).containsExactly(1, 1, 0, 1);
     }
 
     @Test
