@@ -7,7 +7,7 @@ No data was at risk, since the other sites have four copies. But stages and runn
 
 ## The design
 
-A rack is a member's setting, like its weight (`MemberSettings.rack`, format 9). `Racks` alone says which nodes share one. A node without a rack is a rack by itself.
+A rack is a member's setting, like its weight (`MemberSettings.rack`, format 10). `Racks` alone says which nodes share one. A node without a rack is a rack by itself.
 That one rule keeps the earlier placement, and lets racks be named one node at a time: each name only adds a constraint.
 
 | Where | What |
@@ -79,7 +79,7 @@ Nothing more was found by:
 - The planner before racks against this one, on 60 random federations without racks: 1 to 5 sites, formats 7 to 9, five changes each, an eighth of the nodes down. First tables, first voters and two rounds of moves after each change were identical.
 - 88 random layouts with racks, in which nodes went down, became absent or were drained, up or down. Rounds ended, no move broke the copy rule, and no more slots kept a dead holder than without racks. With all nodes back, all copies were apart.
 - Two node processes: `configure` with a rack, `member join --rack`, `member rack` and `healing --repair-mbit`. The rate itself was not measured.
-- Reading for mixed releases. The first table and voters are always computed from the founders' racks, and the log's new fields are behind format 9.
+- Reading for mixed releases. The first table and voters are always computed from the founders' racks, and the log's new fields are behind the gate.
 
 Left as they are, from reading alone:
 
