@@ -106,14 +106,15 @@ class Recording:
         usage = subprocess.check_output([self.launcher, "dataset", "create", "--help"], text=True)
         self.call(f"dataset create land --like land.nc {'--timeless' if '--timeless' in usage else ''}")
         self.call("ingest land land.nc")
+        long = "--tiles long" if "--tiles" in usage else ""
         for name in JOBS:
-            self.call(f"dataset create {name} --like {name}-0.nc")
+            self.call(f"dataset create {name} --like {name}-0.nc {long if name == 'rain' else ''}")
         questions = [self.change(f"ingest rain rain-{step}.nc", "rain") for step in ("0", "1", "2", "1-again")]
         self.call("compaction --on --quiet 1s")
         while not self.call("compaction")["batches_made"]:
             time.sleep(1)
         self.call("dataset alter rain --halo-km 100")
-        self.call("split --at 10,10 --time 2016-01-01")
+        self.call(f"split --at 10,10 --time 2016-01-01 {long}")
         questions.append(self.change("ingest track track-0.nc track-1.nc", "track"))
         questions.append(self.change("delete track --granule track-0.nc", "track"))
         for number in range(2):
