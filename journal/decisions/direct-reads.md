@@ -3,6 +3,9 @@
 [On 180 machines](../measurements/where-the-time-goes.md) a node spent 2.4 s loading pieces and serving calls for each 3.3 s of scanning. The targets were 0.1 ms a tile and 0.2 ms a call outside the scan.
 **Neither is met.** Cold bytes became cheaper, and calls a little. The rest is the number of calls, which [longer chunks](#what-is-next) would cut.
 
+**Direct reads are no longer in the product.** They saved a fifth of a cold job's processor time on the stand-in below, but [on 180 machines](../measurements/faults-on-180.md#the-ten-years-cold) the ten years took 18.0 s with them and 17.7 without.
+No whole job of any test was large enough to reach them, and they had buffers, leases and threads of their own. Commit 98ac77de added them, and 2dd90902 has them as they last were.
+
 ## The stand-ins
 
 - **One node** of one processor held 20 days of the bench's rain and cloud: 640 tiles and 1.43 GB, which is a node's share of the ten years. Before each cold job its segments were evicted, and its cached headers had expired.

@@ -208,8 +208,7 @@ the job fails ([why](job-memory.md)). A scan or a merge that keeps others waitin
 The large jobs of a busy site each keep only a few chunks under way (`ChunkWindow`), so few scans wait at any holder. A node counts those jobs by the turns that they take there (`LargeJobCensus`, [why](small-jobs-at-ten-years.md)).
 
 **Disk** (`TileReadAhead`, `DiskTurns`, `RecentDiskReads`). A scan that has missed the page cache reads ahead: the headers of its next tiles, and then their blocks.
-A job whose share of a node's reads exceeds an eighth of its memory reads past the page cache (`ScanTraits`, `DirectReads`), which costs less and leaves the cache to others.
-Other concurrent scans share reads: each goes next to the trixels that another has just brought into the page cache. Only a few scans of large jobs read at once, and fewer while small jobs read, so those find a short queue at the disk.
+Concurrent scans share reads: each goes next to the trixels that another has just brought into the page cache. Only a few scans of large jobs read at once, and fewer while small jobs read, so those find a short queue at the disk.
 Where many large scans take turns, they read only headers ahead.
 
 **Holders** (`OutstandingRequests`). Each tile has a preferred holder at each site, so that only one of the two caches it. The other is asked if the preferred one has a quarter more tiles outstanding,

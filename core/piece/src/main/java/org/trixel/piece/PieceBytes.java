@@ -37,14 +37,6 @@ public interface PieceBytes {
         return this;
     }
 
-    /** As {@link #prefetch}, for bytes that are not worth caching. The result should be {@link #release}d. */
-    default PieceBytes prefetchOnce(int offset, int length) {
-        return prefetch(offset, length);
-    }
-
-    /** Says that the range that this was fetched for is no longer needed. It can still be read, more slowly. */
-    default void release() {}
-
     /** Waits for the range that this was {@link #prefetch}ed for. A failure shows only when it is read. */
     default void await() {}
 

@@ -86,11 +86,9 @@ final class PlannedBytes implements PieceBytes {
     }
 
     /** Starts to fetch a range, unless that was done before. */
-    synchronized PieceBytes fetch(Range range, boolean isWorthCaching) {
+    synchronized PieceBytes fetch(Range range) {
         if (range.fetched == null) {
-            range.fetched = isWorthCaching
-                    ? stored.prefetch(range.start, range.length())
-                    : stored.prefetchOnce(range.start, range.length());
+            range.fetched = stored.prefetch(range.start, range.length());
             bytesRead += range.length();
         }
         return range.fetched;
@@ -121,10 +119,10 @@ final class PlannedBytes implements PieceBytes {
             bytesRead += length;
             return stored;
         }
-        PieceBytes source = fetch(found.getValue(), /* isWorthCaching= */ true);
+        PieceBytes source = fetch(found.getValue());
         Range next = found.getValue().next;
         for (int ahead = 0; next != null && ahead < RANGES_AHEAD; ahead++, next = next.next) {
-            fetch(next, /* isWorthCaching= */ true);
+            fetch(next);
         }
         return source;
     }

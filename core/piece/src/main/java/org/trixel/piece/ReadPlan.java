@@ -15,16 +15,10 @@ public final class ReadPlan {
     private final List<PlannedBytes> pieces = new ArrayList<>();
     private final List<PieceBytes> fetched = new ArrayList<>();
     private long bytesLeft;
-    private boolean isWorthCaching = true;
 
     /** @param maxEarlyBytes the most to fetch before the scan begins. The rest is fetched just ahead of the scan. */
     public ReadPlan(long maxEarlyBytes) {
         bytesLeft = maxEarlyBytes;
-    }
-
-    /** Has what it fetches early read past any cache, into buffers that are held until {@link #release}. */
-    public void bypassCache() {
-        isWorthCaching = false;
     }
 
     PieceBytes open(PieceBytes stored, int headerBytes) {
@@ -67,11 +61,6 @@ public final class ReadPlan {
     /** Waits until all that it has started to fetch is in memory. */
     public void await() {
         fetched.forEach(PieceBytes::await);
-    }
-
-    /** To be called once the scan is done. */
-    public void release() {
-        fetched.forEach(PieceBytes::release);
         fetched.clear();
     }
 
@@ -84,7 +73,7 @@ public final class ReadPlan {
         for (PlannedBytes.Range range : piece.plan(block)) {
             if (bytesLeft > 0) {
                 bytesLeft -= range.length();
-                fetched.add(piece.fetch(range, isWorthCaching));
+                fetched.add(piece.fetch(range));
             }
         }
     }

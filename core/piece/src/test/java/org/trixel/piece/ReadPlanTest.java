@@ -29,7 +29,6 @@ class ReadPlanTest {
         private final byte[] bytes;
         private final BitSet pages = new BitSet();
         private int prefetches;
-        private int unreleased;
 
         CountedBytes(byte[] bytes) {
             this.bytes = bytes;
@@ -53,17 +52,6 @@ class ReadPlanTest {
             return this;
         }
 
-        @Override
-        public PieceBytes prefetchOnce(int offset, int length) {
-            unreleased++;
-            return prefetch(offset, length);
-        }
-
-        @Override
-        public void release() {
-            unreleased--;
-        }
-
         long bytesFetched() {
             return (long) PAGE_BYTES * pages.cardinality();
         }
@@ -81,16 +69,6 @@ class ReadPlanTest {
         assertThat(piece.bytesFetched()).isBetween(layerBytes, layerBytes * 11 / 10);
         assertThat(plan.bytesRead()).isBetween(layerBytes * 99 / 100, piece.bytesFetched());
         assertThat(piece.prefetches).as("an index and a range").isEqualTo(2);
-    }
-
-    @Test
-    void aPlanThatBypassesTheCacheReleasesWhatItFetched() {
-        CountedBytes piece = new CountedBytes(piece(3, 4, 8, 2, 2048));
-        plan.bypassCache();
-        scan(piece, dataset(3), 1, _ -> true);
-        assertThat(piece.unreleased).isEqualTo(1);
-        plan.release();
-        assertThat(piece.unreleased).isZero();
     }
 
     @Test

@@ -247,7 +247,6 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     private void reclaimSpace(boolean isThorough) {
-        segments.trimBuffers();
         try {
             synchronized (upkeep) {
                 reloadIfDue();

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryAdvice {
     private static final int WILL_NEED = 3;
-    private static final int DONT_NEED = 4;
-    private static final int HUGE_PAGE = 14;
     /** Linux reads no more for one call than a disk's read-ahead or its largest request, which may be this little. */
     private static final long MAX_BYTES_PER_CALL = 128 << 10;
 
@@ -45,8 +43,7 @@ final class MemoryAdvice {
         long end = Math.min(mapped.byteSize(), offset + length);
         for (long pageSize : PAGE_SIZES) {
             long start = offset - offset % pageSize;
-            while (start < end
-                    && advise(mapped.address() + start, Math.min(MAX_BYTES_PER_CALL, end - start), WILL_NEED)) {
+            while (start < end && advise(mapped.address() + start, Math.min(MAX_BYTES_PER_CALL, end - start))) {
                 start += MAX_BYTES_PER_CALL;
             }
             if (start >= end) {
@@ -55,16 +52,9 @@ final class MemoryAdvice {
         }
     }
 
-    /** Exchanges a new buffer's pages for huge ones, if the system has those. A direct read must pin each page. */
-    static void useHugePages(MemorySegment unused) {
-        if (advise(unused.address(), unused.byteSize(), HUGE_PAGE)) {
-            var _ = advise(unused.address(), unused.byteSize(), DONT_NEED);
-        }
-    }
-
-    private static boolean advise(long address, long length, int advice) {
+    private static boolean advise(long address, long length) {
         try {
-            return MADVISE != null && (int) MADVISE.invokeExact(address, length, advice) == 0;
+            return MADVISE != null && (int) MADVISE.invokeExact(address, length, WILL_NEED) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

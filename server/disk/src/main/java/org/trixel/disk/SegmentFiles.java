@@ -29,7 +29,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.file.DirectIo;
 import org.trixel.model.file.DurableFiles;
 
 /**
@@ -53,8 +52,6 @@ final class SegmentFiles implements AutoCloseable {
     private final LoadingCache<Integer, AsynchronousFileChannel> channels;
     private final SegmentMappings mappings = new SegmentMappings();
     private final DiskCalls calls = new DiskCalls();
-    private final DirectReads directReads =
-            new DirectReads(this::readUncached, Runtime.getRuntime().maxMemory() / 8, () -> System.nanoTime());
     private volatile boolean isClosed;
 
     SegmentFiles(Path folder, int maxOpenFiles) throws IOException {
@@ -184,35 +181,6 @@ final class SegmentFiles implements AutoCloseable {
         return mapping.isInMemory(offset, length);
     }
 
-    /** Starts to read some bytes past the page cache. Null if they are in it, or had better pass through it. */
-    DirectReads.@Nullable Read readDirectly(int segment, long offset, int length) {
-        SegmentMapping mapping = length < DirectReads.MIN_BYTES ? null : map(segment);
-        if (mapping == null || mapping.isInMemory(offset, length)) {
-            return null;
-        }
-        DiskWaits.note();
-        return directReads.start(segment, offset, length);
-    }
-
-    void trimBuffers() {
-        directReads.trim();
-    }
-
-    /** Opening the file costs little beside so long a read, and leaves nothing to close when it is deleted. */
-    private int readUncached(int segment, ByteBuffer buffer, long offset) throws IOException {
-        DiskCalls.Call call = calls.begin("read", buffer.remaining());
-        try (var channel = AsynchronousFileChannel.open(
-                path(segment),
-                Set.of(StandardOpenOption.READ, DirectIo.OPTION),
-                MoreExecutors.newDirectExecutorService())) {
-            return requireNonNull(Futures.getDone(channel.read(buffer, offset)));
-        } catch (ExecutionException e) {
-            throw new IOException(e.getCause());
-        } finally {
-            calls.end(call);
-        }
-    }
-
     /** Only for a segment that is being scanned, since it takes a mapping. */
     private void request(int segment, long offset, long length) {
         SegmentMapping mapping = mappings.find(segment, 0);
@@ -259,7 +227,6 @@ final class SegmentFiles implements AutoCloseable {
         isClosed = true;
         channels.invalidateAll();
         mappings.close();
-        directReads.close();
     }
 
     /** Returns 0 if the file was closed to make room for another, so that the caller tries again. */

@@ -13,7 +13,7 @@ import org.trixel.piece.codec.Corruption;
  * Reads the bytes of one piece from its segment file. The piece's own checksums guard what is read. If the
  * {@link SegmentRewriter} moves the piece meanwhile, reads follow it.
  *
- * <p>Each read is a system call. A scan reads its blocks through {@link MappedRange}s or {@link DirectRange}s instead.
+ * <p>Each read is a system call. A scan reads its blocks through {@link MappedRange}s instead.
  */
 final class SegmentPieceBytes implements PieceBytes {
     private final SegmentFiles segments;
@@ -59,16 +59,6 @@ final class SegmentPieceBytes implements PieceBytes {
         RecordLocation location = latest.location();
         SegmentMapping mapping = segments.map(location.segment());
         return mapping == null ? this : new MappedRange(this, segments, mapping, location, offset, length);
-    }
-
-    @Override
-    public PieceBytes prefetchOnce(int offset, int length) {
-        Objects.checkFromIndexSize(offset, length, length());
-        RecordLocation location = latest.location();
-        DirectReads.Read read = segments.readDirectly(location.segment(), location.pieceOffset() + offset, length);
-        return read == null
-                ? prefetch(offset, length)
-                : new DirectRange(this, read, location.pieceOffset(), offset, length);
     }
 
     /** Checks that the record there is the one meant: another piece's checksums would be just as good. */

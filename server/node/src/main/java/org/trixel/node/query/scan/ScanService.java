@@ -193,18 +193,6 @@ public final class ScanService {
         }
     }
 
-    /** Not under the map's lock, since it may search the catalog. */
-    private ScanTraits traitsOf(JobPlan plan, long jobCells, List<Tile> tiles) {
-        ScanTraits traits = traitsByPlan.get(plan);
-        if (traits == null) {
-            int nodes = catalog.federation().members().size();
-            traits = ScanTraits.of(
-                    plan, (double) jobCells / nodes, tiles.stream().findFirst());
-            traitsByPlan.put(plan, traits);
-        }
-        return traits;
-    }
-
     private void run(Task task) {
         try (var _ = plans.hold(task.plan)) {
             scanParallelism.run(task.share, task.tiles.size(), task::runLane);
@@ -256,13 +244,12 @@ public final class ScanService {
             stages = stageLoader
             .new OfScan(plan, chunk, share, traffic, isProbe ? Optional.empty() : Optional.of(caller.site()));
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
-            traits = traitsOf(plan, request.getJobCells(), tiles);
+            traits = traitsByPlan.computeIfAbsent(plan, ScanTraits::of);
             minEarlyGroups = traits.hasFewChunks() ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
             // Each of several lanes should still get a few turns, or they would not end together.
             int tilesOfALane = cpu.cores() == 1 ? tiles.size() : tiles.size() / (4 * cpu.cores());
             maxTilesATurn = traits.needsNoNeighbours() ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
-            // Tiles that were read past the page cache hold buffers while they wait for a core.
-            takesLongTurns = !share.isSmall() && !traits.bypassesCache();
+            takesLongTurns = !share.isSmall();
             queue = traits.isByTrixel() ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
             reuse = traits.loadsAlone() && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
             readAhead = new TileReadAhead(
@@ -273,12 +260,8 @@ public final class ScanService {
         }
 
         private TileInputLoader loaderOf(Tile tile) {
-            TileInputLoader loader = new TileInputLoader(plan, tile, pieces)
+            return new TileInputLoader(plan, tile, pieces)
                     .alsoFrom(new SiteReads(sitePieces, supplements, traffic, readsFromSite));
-            if (traits.bypassesCache()) {
-                loader.bypassCache();
-            }
-            return loader;
         }
 
         /**
@@ -483,8 +466,6 @@ public final class ScanService {
                     countRead(turn);
                     startAfresh();
                     return;
-                } finally {
-                    turn.forEach(each -> each.loader.release());
                 }
                 // A refusal of what it sends is not for want of memory.
                 isTurnShared = false;
@@ -514,7 +495,7 @@ public final class ScanService {
                     readAhead.fetchHeaders(item, cursor);
                     TileInput read = work.plan(input(tile, loader));
                     if (!isProbe) {
-                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall() && !traits.bypassesCache()) {
+                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall()) {
                             recentDiskReads.note(tile.trixel());
                         }
                         loader.awaitFetched();

@@ -412,16 +412,6 @@ final class TileInputLoader {
         reads.await();
     }
 
-    /** See {@link ReadPlan#bypassCache}. */
-    void bypassCache() {
-        reads.bypassCache();
-    }
-
-    /** To be called once the tile is scanned. */
-    void release() {
-        reads.release();
-    }
-
     /** Of this node's pieces. */
     long bytesRead() {
         return reads.bytesRead();
