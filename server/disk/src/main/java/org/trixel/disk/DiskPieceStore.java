@@ -249,7 +249,6 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     private void reclaimSpace(boolean isThorough) {
-        volumes.all().forEach(volume -> volume.files().trimBuffers());
         try {
             synchronized (upkeep) {
                 reloadIfDue();

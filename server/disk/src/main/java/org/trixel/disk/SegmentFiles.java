@@ -30,7 +30,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.file.DirectIo;
 import org.trixel.model.file.DurableFiles;
 import org.trixel.model.file.FileStatus;
 
@@ -56,21 +55,18 @@ final class SegmentFiles implements AutoCloseable {
     private final SegmentMappings mappings;
     private final DiskCalls calls;
     private final DiskThreads threads;
-    private final DirectReads directReads;
     private volatile boolean isClosed;
 
     /**
      * It knows no segment yet.
      *
-     * @param shares among how many disks the node's buffers and mappings are divided
+     * @param shares among how many disks the node's mappings are divided
      */
     SegmentFiles(Path folder, DiskCalls calls, DiskThreads threads, int maxOpenFiles, int shares) {
         this.folder = folder;
         this.calls = calls;
         this.threads = threads;
         this.mappings = new SegmentMappings(shares, advice -> threads.begin(() -> calls.run("read", 0, advice::run)));
-        this.directReads = new DirectReads(
-                this::readUncached, Runtime.getRuntime().maxMemory() / 8 / shares, () -> System.nanoTime());
         this.channels = CacheBuilder.newBuilder()
                 .maximumSize(maxOpenFiles)
                 .removalListener(SegmentFiles::closeRemoved)
@@ -104,7 +100,6 @@ final class SegmentFiles implements AutoCloseable {
     /** For a disk that is lost. All who wait for it go on, and find its segments {@linkplain #wasDeleted deleted}. Never blocks. */
     void abandon() {
         threads.abandon();
-        directReads.abandon();
     }
 
     DiskCalls calls() {
@@ -242,34 +237,6 @@ final class SegmentFiles implements AutoCloseable {
         return mapping.isInMemory(offset, length);
     }
 
-    /** Starts to read some bytes past the page cache. Null if they are in it, or had better pass through it. */
-    DirectReads.@Nullable Read readDirectly(int segment, long offset, int length) {
-        SegmentMapping mapping = length < DirectReads.MIN_BYTES ? null : map(segment);
-        if (mapping == null || mapping.isInMemory(offset, length)) {
-            return null;
-        }
-        DiskWaits.note();
-        return directReads.start(segment, offset, length);
-    }
-
-    void trimBuffers() {
-        directReads.trim();
-    }
-
-    /** Opening the file costs little beside so long a read, and leaves nothing to close when it is deleted. */
-    private int readUncached(int segment, ByteBuffer buffer, long offset) throws IOException {
-        return calls.call("read", buffer.remaining(), () -> {
-            try (var channel = AsynchronousFileChannel.open(
-                    path(segment),
-                    Set.of(StandardOpenOption.READ, DirectIo.OPTION),
-                    MoreExecutors.newDirectExecutorService())) {
-                return requireNonNull(Futures.getDone(channel.read(buffer, offset)));
-            } catch (ExecutionException e) {
-                throw new IOException(e.getCause());
-            }
-        });
-    }
-
     private void cache(int segment, long offset, long length) {
         try {
             var _ = threads.call(() -> {
@@ -327,7 +294,6 @@ final class SegmentFiles implements AutoCloseable {
         isClosed = true;
         channels.invalidateAll();
         mappings.close();
-        directReads.close();
     }
 
     /** Returns 0 if the file was closed to make room for another, so that the caller tries again. */

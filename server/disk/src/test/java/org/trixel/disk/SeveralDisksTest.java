@@ -272,10 +272,9 @@ class SeveralDisksTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aScanAsksAllDisksBeforeItWaitsForOne(boolean isDirect) throws IOException {
-        int size = 2 * DirectReads.MIN_BYTES;
+    @Test
+    void aScanAsksAllDisksBeforeItWaitsForOne() throws IOException, InterruptedException {
+        int size = 512 << 10;
         try (PieceStore store = shelf.open(3)) {
             IntStream.range(0, 3).forEach(number -> store.put(Map.of(key(number), new byte[size])));
             List<PieceBytes> pieces = IntStream.range(0, 3)
@@ -283,7 +282,10 @@ class SeveralDisksTest {
                     .toList();
             pieces.forEach(piece -> piece.prefetch(0, 1).await());
             for (Path segment : segmentsOn(folder)) {
-                DirectReadsTest.evict(segment);
+                // GNU's dd drops the file from the page cache. With any other, the test is skipped below.
+                new ProcessBuilder("dd", "if=" + segment, "iflag=nocache", "count=0")
+                        .start()
+                        .waitFor();
             }
             shelf.noticesHangs = false;
             Set<Path> asked = ConcurrentHashMap.newKeySet();
@@ -294,8 +296,7 @@ class SeveralDisksTest {
                 }
             };
             List<PieceBytes> ranges = new ArrayList<>();
-            boolean wereCold = DiskWaits.happenDuring(() -> pieces.forEach(
-                    piece -> ranges.add(isDirect ? piece.prefetchOnce(0, size) : piece.prefetch(0, size))));
+            boolean wereCold = DiskWaits.happenDuring(() -> pieces.forEach(piece -> ranges.add(piece.prefetch(0, size))));
             assumeTrue(wereCold, "This file system keeps all in memory");
 
             await(() -> asked.size() == 3);
