@@ -32,8 +32,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.file.FileStatus;
 import org.trixel.model.tile.PieceKey;
@@ -283,7 +281,7 @@ class SeveralDisksTest {
             pieces.forEach(piece -> piece.prefetch(0, 1).await());
             for (Path segment : segmentsOn(folder)) {
                 // GNU's dd drops the file from the page cache. With any other, the test is skipped below.
-                new ProcessBuilder("dd", "if=" + segment, "iflag=nocache", "count=0")
+                new ProcessBuilder("dd", "of=" + segment, "oflag=nocache", "conv=notrunc,fdatasync", "count=0")
                         .start()
                         .waitFor();
             }
@@ -296,7 +294,8 @@ class SeveralDisksTest {
                 }
             };
             List<PieceBytes> ranges = new ArrayList<>();
-            boolean wereCold = DiskWaits.happenDuring(() -> pieces.forEach(piece -> ranges.add(piece.prefetch(0, size))));
+            boolean wereCold =
+                    DiskWaits.happenDuring(() -> pieces.forEach(piece -> ranges.add(piece.prefetch(0, size))));
             assumeTrue(wereCold, "This file system keeps all in memory");
 
             await(() -> asked.size() == 3);

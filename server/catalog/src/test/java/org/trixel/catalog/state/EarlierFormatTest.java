@@ -23,14 +23,14 @@ import org.trixel.catalog.v1.Entry;
 
 /**
  * Until an upgrade is final, this release must do with each entry exactly what the earlier one does. Each resource has every
- * row, log included, that a release (517434b7 for format 6, 7c17572e for 7, a0abe263 for 8) stored for the fuzzer's valid commands of all
- * kinds, and for repeats of them. They never change.
+ * row, log included, that a release (517434b7 for format 6, 7c17572e for 7, a0abe263 for 8, 2dd909028 for 9) stored for the
+ * fuzzer's valid commands of all kinds, and for repeats of them. They never change.
  */
 class EarlierFormatTest {
     private static final HexFormat HEX = HexFormat.of();
 
     @ParameterizedTest
-    @ValueSource(ints = {6, 7, 8})
+    @ValueSource(ints = {6, 7, 8, 9})
     void aLogOfAnEarlierFormatGivesTheSameRowsAsItDidThen(int format, @TempDir Path folder) throws IOException {
         List<String> then;
         try (InputStream text = new GZIPInputStream(

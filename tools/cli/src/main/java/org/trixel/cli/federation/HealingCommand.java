@@ -1,13 +1,14 @@
 package org.trixel.cli.federation;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.cli.terminal.JsonObject;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Durations;
@@ -46,13 +47,16 @@ public final class HealingCommand extends ClientCommand {
     @Option(names = "--reset-repair-mbit", description = "Lets each node go by its node.yaml again.")
     boolean resetsRepairMbit;
 
-    /** @param repairMbit null while each node goes by its configuration */
+    /** @param repairMbit null, and left out, while each node goes by its configuration */
     record Report(
-            boolean enabled,
-            String replaceAfter,
+            boolean enabled, String replaceAfter, @Nullable Double repairMbit) implements JsonObject {
+        @Override
+        public Map<String, @Nullable Object> members() {
+            Map<String, @Nullable Object> members = JsonObject.membersOf(this);
+            members.remove("repair_mbit", null);
+            return members;
+        }
 
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Double repairMbit) {
         String describe() {
             return HumanFormat.table(List.of(
                     List.of("healing", enabled ? "on" : "off"),
