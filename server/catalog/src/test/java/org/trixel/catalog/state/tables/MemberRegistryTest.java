@@ -63,13 +63,17 @@ class MemberRegistryTest {
     @Test
     void aNodeMayHaveTheAddressOfAMemberWhoseRemovalIsSigned() {
         Member successor = new Member("a7", "a", A6.host(), A6.port(), A6.raftPort());
-        assertRefused(() -> memberWriter.join(successor, 1, List.of("a1"), WAIT), "address of node a6");
+        assertRefused(
+                () -> memberWriter.join(successor, MemberSettings.DEFAULT, List.of("a1"), WAIT), "address of node a6");
 
-        memberWriter.join(successor, 1, List.of("a6"), WAIT);
+        memberWriter.join(successor, MemberSettings.DEFAULT, List.of("a6"), WAIT);
 
         assertRefused(
                 () -> memberWriter.join(
-                        new Member("a8", "a", A6.host(), A6.port(), A6.raftPort()), 1, List.of("a6"), WAIT),
+                        new Member("a8", "a", A6.host(), A6.port(), A6.raftPort()),
+                        MemberSettings.DEFAULT,
+                        List.of("a6"),
+                        WAIT),
                 "address of node a7");
     }
 
