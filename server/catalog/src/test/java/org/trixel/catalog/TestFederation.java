@@ -210,6 +210,12 @@ final class TestFederation implements AutoCloseable {
         return start(name, new SeedMembers(federation, List.copyOf(joined.values()), MemberSettings.DEFAULT));
     }
 
+    /** For a node that has been {@linkplain #add added}. */
+    TestNode startInRack(String name, String rack) throws IOException {
+        return start(
+                name, new SeedMembers(federation, List.copyOf(joined.values()), MemberSettings.DEFAULT.withRack(rack)));
+    }
+
     private TestNode start(String name, SeedMembers seedMembers) throws IOException {
         certify(name);
         Member self = seedMembers.initialMembers().find(name).orElseGet(() -> joined.get(name));
@@ -448,7 +454,7 @@ final class TestFederation implements AutoCloseable {
         each(List.copyOf(nodes.keySet()), this::stop);
     }
 
-    private static synchronized int freePorts(int count) {
+    static synchronized int freePorts(int count) {
         while (true) {
             if (nextPort + count > claimedUpTo) {
                 claimPorts();

@@ -78,6 +78,24 @@ class UpgradeTest {
     }
 
     @Test
+    void aNewNodeNamesItsRackOnlyOnceTheUpgradeIsFinal(@TempDir Path root) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            foundInOldestFormat(nodes);
+            RatisCatalog catalog = nodes.catalog("a1");
+            nodes.add("a2", TestFederation.freePorts(2));
+            assertThat(nodes.startInRack("a2", "r1").awaitFatal()).hasMessageContainingAll("rack", "upgrade finalize");
+            nodes.stop("a2");
+            catalog.sync(TIMEOUT);
+            assertThat(catalog.view().federation().find("a2")).isEmpty();
+
+            catalog.finalizeUpgrade(TIMEOUT);
+            nodes.startInRack("a2", "r1");
+            nodes.awaitReady(List.of("a2"));
+            assertThat(nodes.catalog("a2").view().federation().racksByName()).containsEntry("a2", "r1");
+        }
+    }
+
+    @Test
     void aNodeStopsBesideAProgramThatIsTooOld(@TempDir Path root) throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
             foundInOldestFormat(nodes);

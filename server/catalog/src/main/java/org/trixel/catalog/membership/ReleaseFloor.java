@@ -3,6 +3,7 @@ package org.trixel.catalog.membership;
 import java.util.List;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -11,9 +12,6 @@ import org.trixel.model.error.TrixelException;
  * only after all its nodes have been stopped. In any later format those programs stop by themselves.
  */
 record ReleaseFloor(CatalogNodeContext node, CatalogPeerClient peers) {
-    /** The newest format of the oldest release that may run beside this one. */
-    private static final int FORMAT = 8;
-
     /**
      * To be called before the node begins to serve, with a replica that is up to date. Until it has passed, the earlier
      * release can still use the node's folder.
@@ -21,11 +19,11 @@ record ReleaseFloor(CatalogNodeContext node, CatalogPeerClient peers) {
      * @throws TrixelException if the node must stop
      */
     void check() throws InterruptedException {
-        if (node.replica().view().format() >= FORMAT) {
+        if (node.replica().view().format() >= StateFormat.KNOWN_TO_ALL) {
             return;
         }
         List<String> outdated = peers.describe(node.federation().members()).entrySet().stream()
-                .filter(answer -> answer.getValue().getNewestFormat() < FORMAT)
+                .filter(answer -> answer.getValue().getNewestFormat() < StateFormat.KNOWN_TO_ALL)
                 .map(answer -> answer.getKey().name())
                 .sorted()
                 .toList();
@@ -37,6 +35,6 @@ record ReleaseFloor(CatalogNodeContext node, CatalogPeerClient peers) {
                     node.self().name(),
                     String.join(", ", outdated));
         }
-        node.identity().raiseFormat(FORMAT);
+        node.identity().raiseFormat(StateFormat.KNOWN_TO_ALL);
     }
 }

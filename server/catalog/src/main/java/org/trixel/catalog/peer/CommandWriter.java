@@ -11,6 +11,8 @@ import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.state.limits.CostClasses;
+import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
@@ -51,12 +53,29 @@ public final class CommandWriter {
         node.replica().checkRoom(command);
         Proposal proposal = CostClasses.firstTry(command);
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        requireKnownToAll(command, idleTimeout);
         while (true) {
             try {
                 return write(proposal, idleTimeout);
             } catch (CostClasses.ClassExceeded _) {
                 proposal = CostClasses.nextTry(proposal);
             }
+        }
+    }
+
+    /** An entry with a part that some node does not know would stop that node for good, so no write may pass this by. */
+    private void requireKnownToAll(Command command, IdleTimeout idleTimeout) {
+        int format = node.replica().view().format();
+        if (format >= StateFormat.NEWEST) {
+            return;
+        }
+        FormatGate.Needs needs = FormatGate.needsOf(command);
+        if (needs.format() > Math.max(format, StateFormat.KNOWN_TO_ALL)) {
+            // The replica may lag behind the upgrade, as a new node's does.
+            Command.Builder confirm = Command.newBuilder().setConfirm(Command.Confirm.getDefaultInstance());
+            var _ = write(confirm.build(), idleTimeout.left());
+            StateFormat.require(
+                    needs.format(), node.replica().view().format(), "The setting '%s'".formatted(needs.latestPart()));
         }
     }
 

@@ -15,6 +15,9 @@ public final class StateFormat {
     /** The first that this release runs. Earlier ones are migrated before the node starts. */
     public static final int OLDEST = 6;
 
+    /** The newest format of the oldest release that may run beside this one. */
+    public static final int KNOWN_TO_ALL = 8;
+
     /**
      * That of a new federation. It rises, once in a release, with any change to {@link CatalogTable}, to the stored
      * messages or to the rows that an entry writes.
