@@ -1,13 +1,13 @@
 # A small job's snapshot by a quorum read
 
-**The code is not merged.** It is commit `d987f6e7`, and waits for an independent check.
+It is the default from catalog format 9, for the Java client's `run` and for the description of one dataset. Section 6 lists what a check should attack.
 
 A job is confirmed by an entry of the log. That takes the leader's tick, a commit across sites and the news back, and it stops while there is no leader.
 A prototype on 3 x 6 nodes, 40 to 120 ms apart, gave a p50 of 173 ms for that, 49 for the messages of a quorum read, and 14 with no wait, as with a lease.
 A lease is ruled out, since promise 3 lets no answer depend on a clock.
 
 The first argument for a quorum read had 23 numbered claims (`git show bec10f42:journal/decisions/quorum-reads.md`). An independent check read them against the
-code. Section 1 has its verdicts, and the rest describes what was then built. **Whoever made that check also wrote the code, so the mended argument and the code are unchecked.**
+code. Section 1 has its verdicts, and the rest describes what was then built. That check's author wrote the first code (`d987f6e7`). A second reader upheld the mended argument, and changed what section 2 lists.
 
 ## 1. The verdicts
 
@@ -30,27 +30,40 @@ code. Section 1 has its verdicts, and the rest describes what was then built. **
 | Q18. A missing piece is never taken for an empty one. | Upheld | The gap that it names does not exist: `BatchSearches.checkNotCollected` runs after each search. |
 | Q19. An unpinned job is right, or fails. | Upheld | The slack that it proposes was not built. A drop can be undone for 7 days unless it purges, so the cells nearly always stay. |
 | Q20. One id can get two snapshots. | Upheld | Both clients forget the submission at the layout, so after a lost record they would have failed with "unknown job". |
-| Q21. The log may keep the other one. | Upheld, with a simpler remedy | Only a first try may read. Later ones write, and take whichever record the log has. No new id is needed. |
-| Q22. A request by id may come before the record. | Upheld | Not mended. |
+| Q21. The log may keep the other one. | Upheld | The client then draws a new id (section 2). |
+| Q22. A request by id may come before the record. | Upheld | No id is shown before its record is in the log. |
 | **Q23. Voters can keep the record that a round carries.** | The claim is upheld, and **its preferred option refuted** | The snapshot is known only after the round. A voter that proposed the guess could bind the id to a stale snapshot, and one that proposed none could give it a second answer. It takes a second round, and then a second log. |
 
 One more was missing. `Catalog.sync` cannot simply become a quorum read, since `JobPlanner.recordOf` uses it to find the record of a job.
 
-## 2. The two decisions
+## 2. The decisions
 
-**Q23: the promise stays whole, unless the client gives it up.** No protocol without a write to a quorum keeps "a confirmed job can be fetched for a day".
-If the last frame waits for the write, nothing is gained. So a job is written first, as before, unless `TRIXEL_RECORD_LATER=1` or `TrixelClient.recordingLater` says otherwise.
-Such a job's record is then written off the path, pinned to its snapshot, so it can be listed, cancelled and fetched moments later. If its node dies first, the id is unknown, and never another answer's.
+**Q23: an id is shown only once it is recorded.** No protocol without a write to a quorum keeps "a confirmed job can be fetched for a day", and if the last frame waits for the write, nothing is gained.
+So the layout's frame says `is_unrecorded`, and the client keeps the submission, pinned to that snapshot (`RunSubmission`). It resumes with it, and `JobReport.job()` submits it again, which costs one call if the record has arrived.
+The first code had a switch, `TRIXEL_RECORD_LATER`, and an exception to promise 2. Both are gone.
 
-A way to make it the default without loss was not built: the client shows a job's id only once the record is in the log, and writes the record itself if the node dies.
-That needs a lazy id in both clients' reports.
+**Who gains is therefore narrow.** `trixel run` prints the id, and a Python result has it as a plain attribute. A read and then a write would be slower for them than the write alone, so they are written first (`runForId`).
+Python should gain in the description that fixes its snapshot, which was a second write; that was not timed. The benchmarks use the Java client, and name jobs by `nameInLogs`, so **their figures are not the command's or Python's.**
+To give those the rest, the id must leave the result, or the voters must keep records outside the log.
+
+What the second reading changed:
+
+| found | now |
+|---|---|
+| Only a first try could read, and a node asked only its site's first voter. A client of the lost leader, or any node whose relay it was, waited for the election after all. | Every try may read, and a node asks the next voter after a failure or 0.2 s. |
+| Then a lost try may bind the id to an older snapshot than the client got. | The pinned submission is refused, and the client goes on under a new id. The lost try stays in the log as a job of its own. |
+| `trixel jobs` showed a running job before its record, and `cancel` would not have known it. | It is listed once the listing node has the record. |
+| With versions kept for seconds, an unpinned job could lose its snapshot, where a written one could not. | A job reads only at the newest version, and if versions are kept for longer than a record may wait (5 minutes). |
+| A resumed job always carried its submission, so estimates could refuse a large job half way. | Only a job that was answered as unrecorded does. |
+
+A drop between the read and the record refuses the record. The job then gives its right answer or a clear error, and `job()` fails. Written first, it would have been refused by the same drop.
 
 **Q7: wait.** A read whose quorum holds a change of unknown fate gives up after 0.4 s, and the job waits for an election as before. Tails for each dataset would free most jobs,
 but drops, rights and seats would have to count for every dataset, and a mistake there is a stale answer.
 
 ## 3. The protocol
 
-1. A job's node asks one voter of its site (`QuorumReads`), which joins it to a round that has not been sent. Rounds are 20 ms apart at least, so a site costs at most 700 calls a second.
+1. A job's node asks one voter of its site (`QuorumReads`), which joins it to a round that has not been sent. Rounds are 20 ms apart at least, so that voter makes at most 700 calls a second.
 2. The round (`QuorumRounds`) sends every voter the seats that its replica has. A voter answers only if its disk is proven, and **the latest configuration in its log is just those seats, and not joint**.
 3. It gives the term and index of its last entry that is not a job's record, committed or not (`LogTails`). It adds its last index, and its history at its last applied change.
 4. An answer is *settled* once the replica has applied that index or a later term, and has the same history. The round needs a majority of those, one of which must reach as far as the replica did at the start.
@@ -67,13 +80,33 @@ and with all before it. Nothing has led away since. So in either case every comm
 |---|---|
 | `QuorumModelTest`: 3,000 histories of a model of Raft with five nodes | A voter reports only what is committed; an unproven disk answers; a voter answers for any seats; or half way through a change, which is the first argument's flaw; an equal term settles. They are part of the test. |
 | `QuorumReadsTest`, `SeatChangesTest.noQuorumReadSucceedsHalfWay`: real voters | None was planted. |
+| Every schedule of the simulation: no read misses a version, and an id that is shown has its record, at the snapshot that was read | An id is shown without a second submission. |
 | The simulation's `LateRecords`, which runs the real rounds over logs that are always whole | A job joins a round that was already sent: one of three scripted schedules. A client resumes without its snapshot: a wrong answer in both that were tried. |
 
 The simulation also showed that a result with stripes needs its record, and so a leader. Such a job is now written first.
 
-Not tested: the guard against another history (Q13) on real restored voters, the Python client's resumption, and answers under load with faults on real processes.
+Not tested: the guard against another history (Q13) on real restored voters, a recovery during reads, and a frozen relay. The simulation has no relays and no Raft.
 
 ## 5. Measured
+
+Three sites of two one-processor nodes, 40, 80 and 120 ms apart, on a machine with a load of 35 to 45 on 32 cores. At each site, this release's Java client and that of 0.3.0, whose jobs are written first,
+ran 13 tiny jobs a second each, at the same time and on the same young nodes. Every answer was compared, and none failed. A round is 120 jobs.
+
+| p50; p99, ms | written first | by a quorum read |
+|---|---|---|
+| At the leader's site, three rounds | 190 to 193; 310 to 359 | 100 to 104; 175 to 206 |
+| At the site 40 ms from it | 243 to 291; 392 to 420 | 87 to 98; 155 to 201 |
+| At the far site | 287 to 309; 441 to 490 | 134; 206 to 284 |
+| The leader is killed, one round: at its site | 374; 3,222 | 124; 998 |
+| Then, at the other two | 320; 3,183 and 440; 3,141 | 141; 434 and 150; 457 |
+
+The 998 is of a client whose own node was killed, and was not traced. No ingest was in flight: one at the leader's death makes jobs wait for the election (Q7).
+
+One run each of `bench tail --nodes-per-site 2 --round-trip-ms 40,80,120 --phases light,leaderless`, with about 30 jobs a phase and a load of 40 to 70, gave a p50 and p99 of 0.13 and 0.87 s before and 0.17 and 1.44 after in `light`,
+and 0.30 and 2.84 before and 0.20 and 0.68 after in `leaderless`. That is too few and too noisy to show the first row's gain, or to rule out a loss.
+What the rounds cost a relay with 15 voters, up to 700 calls a second, has not been measured. Nor has the second check of the job's text.
+
+### The first code
 
 Three sites of one node, 40, 80 and 120 ms apart, on a busy machine, took 20 tiny jobs a second for 8 s. The two ways took turns on the same young nodes. No job failed, and their values were not compared.
 
@@ -84,3 +117,17 @@ Three sites of one node, 40, 80 and 120 ms apart, on a busy machine, took 20 tin
 | The leader is killed, one run each | 326; 8,176 | 143; 210 |
 
 The last row killed another node in each run, and the written one came just after a restart, so it overstates the gain: earlier runs had about 2 s there. Fifteen voters, and a relay for a large site, have not been timed.
+
+## 6. What a check should attack
+
+1. `Catalog.syncByQuorum` returns true only if the replica has every entry but `Confirm` that was committed before the call: through changes of seats, restored and empty disks, recoveries and a relay that lags. Descriptions and restricted deliveries rely on it too.
+2. A `Confirm` entry changes nothing that decides a new job's answer or rights. It moves the log's clock, and forgets old jobs.
+3. The id from `JobReport.job()`, or in a listing, has a record. The former's is of the text and snapshot that the client read.
+4. One download never mixes two snapshots, though one id may be worked on at two. No node keys anything but byte counts by an id alone.
+5. An unpinned job is right or fails clearly, beside a drop that purges, a compaction, or a retention that is shortened just then.
+6. A cancellation is never escaped by a second id.
+7. Below format 9 no node is asked for a tail, and a client that does not set `may_record_later` is answered only after its record.
+8. A node that reaches no majority begins no job. Its late records hold 8 threads and 256 places at most, after which jobs are written first.
+
+**Open:** `revocationsCancellationsAndTagsHoldUnderFaults` fails with this change. No schedule breaks a promise, but none of the 24 reaches "job behind the horizon" any more. That event is left to chance, and the schedules have
+shifted. `Accounts` should end with a job at a tag that the horizon has passed. Its seeds and its check were left as they are.

@@ -1,5 +1,7 @@
 package org.trixel.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Collection;
@@ -22,6 +24,7 @@ final class JobClient {
     private final FailoverNodes nodes;
     private final Duration timeout;
     private final String user;
+    private volatile boolean isClosed;
 
     JobClient(FailoverNodes nodes, Duration timeout, String user) {
         this.nodes = nodes;
@@ -58,8 +61,19 @@ final class JobClient {
     }
 
     JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
-        SubmitRequest submission = submission(job, snapshot).build();
-        return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
+        return run(submission(job, snapshot).setMayRecordLater(true), sink, progress);
+    }
+
+    JobReport runForId(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
+        return run(submission(job, snapshot), sink, progress);
+    }
+
+    private JobReport run(SubmitRequest.Builder request, ResultSink sink, ProgressListener progress) {
+        RunSubmission submission = new RunSubmission(request.build(), pinned -> {
+            checkState(!isClosed, "Ask for a run's id before its client is closed.");
+            var _ = send(ClientsGrpc.getSubmitMethod(), pinned.toBuilder());
+        });
+        return new ResultDownload(submission.id(), sink, progress, timeout)
                 .submitting(submission)
                 .from(nodes);
     }
@@ -92,6 +106,10 @@ final class JobClient {
                         .setTimeoutMillis(millis)
                         .build(),
                 timeout);
+    }
+
+    void close() {
+        isClosed = true;
     }
 
     private SubmitRequest.Builder submission(JobText job, Optional<SnapshotName> snapshot) {

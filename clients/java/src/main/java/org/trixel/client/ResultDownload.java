@@ -1,5 +1,6 @@
 package org.trixel.client;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultBlock;
@@ -26,7 +28,6 @@ import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SaveRequest;
 import org.trixel.protocol.v1.Stripe;
-import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.Usage;
 
 /**
@@ -54,7 +55,7 @@ final class ResultDownload {
     private boolean mayHaveBegun;
     private int resumptions;
     private long savedVersion;
-    private Optional<SubmitRequest> unconfirmed = Optional.empty();
+    private Optional<RunSubmission> run = Optional.empty();
 
     ResultDownload(JobId job, ResultSink sink, ProgressListener progress, Duration timeout) {
         this.job = job;
@@ -64,8 +65,8 @@ final class ResultDownload {
     }
 
     /** Submits the job with the same call, which saves a round trip and lets the node begin sooner. */
-    ResultDownload submitting(SubmitRequest submission) {
-        unconfirmed = Optional.of(submission);
+    ResultDownload submitting(RunSubmission submission) {
+        run = Optional.of(submission);
         return this;
     }
 
@@ -81,7 +82,10 @@ final class ResultDownload {
     }
 
     JobReport from(FailoverNodes nodes) {
-        return withFailover(nodes, (node, deadline) -> fetch(nodes, node, deadline));
+        return withFailover(nodes, (node, deadline) -> {
+            Runnable fetch = () -> fetch(nodes, node, deadline);
+            run.ifPresentOrElse(submission -> submission.sending(fetch), fetch);
+        });
     }
 
     /** Has the node store the blocks instead of sending them. After a failure, the next node computes them all again. */
@@ -116,13 +120,18 @@ final class ResultDownload {
                 .setRetriedTasks(usage.getRetriedTasks() + resumptions)
                 .build();
         return new JobReport(
-                job,
+                id(),
                 snapshot.orElseThrow(),
                 snapshotId,
                 counts.getCellsScanned(),
                 new TreeMap<>(counts.getUnmatchedMap()),
                 total,
-                List.copyOf(warnings));
+                List.copyOf(warnings),
+                run.<Supplier<JobId>>map(submission -> submission::recordedId).orElse(Suppliers.ofInstance(job)));
+    }
+
+    private JobId id() {
+        return run.map(RunSubmission::id).orElse(job);
     }
 
     private void fetch(FailoverNodes nodes, NodeTry node, ProgressDeadline deadline) {
@@ -153,7 +162,7 @@ final class ResultDownload {
 
     private FetchRequest.Builder newRequest(FetchRequest.Part part, long millis) {
         return FetchRequest.newBuilder()
-                .setJob(job.toString())
+                .setJob(id().toString())
                 .setPart(part)
                 .setAcceptsPacked(true)
                 .setAcceptsFloatPlanes(true)
@@ -173,9 +182,10 @@ final class ResultDownload {
                 .setIsResumed(isResumed)
                 .setOmitLayout(part == FetchRequest.Part.LAST);
         only.ifPresent(request::setOnly);
-        unconfirmed.ifPresent(submission -> request.setSubmission(submission.toBuilder()
-                .setTimeoutMillis(millis)
-                .setAgeMillis(age.elapsed().toMillis())));
+        run.flatMap(RunSubmission::ifUnrecorded)
+                .ifPresent(submission -> request.setSubmission(submission.toBuilder()
+                        .setTimeoutMillis(millis)
+                        .setAgeMillis(age.elapsed().toMillis())));
         return request.build();
     }
 
@@ -187,7 +197,7 @@ final class ResultDownload {
     private synchronized void accept(ResultFrame frame, Optional<ResultBlock> block, ProgressDeadline deadline) {
         // A layout is progress only as the confirmation of a job.
         boolean isNews = frame.hasLayout()
-                ? unconfirmed.isPresent()
+                ? run.isPresent() && snapshot.isEmpty()
                 : frame.hasDone() && !doneChunks.contains(frame.getDone().getChunk());
         usage = UsageCounters.max(UsageCounters.sum(usage, bytesOf(frame)), frame.getTotal());
         savedVersion = Math.max(savedVersion, frame.getSavedVersion());
@@ -196,7 +206,7 @@ final class ResultDownload {
         chunkCount = Math.max(chunkCount, frame.getChunking().getCount());
         hasStripes |= frame.getStripesCount() > 0;
         switch (frame.getContentCase()) {
-            case LAYOUT -> begin(frame.getLayout());
+            case LAYOUT -> begin(frame);
             case BLOCK -> sink.accept(block.orElseThrow());
             case DONE -> count(frame.getDone());
             case PROGRESS, CONTENT_NOT_SET -> {}
@@ -220,8 +230,9 @@ final class ResultDownload {
         return frame.hasTotal() ? Usage.getDefaultInstance() : frame.getUsage();
     }
 
-    private void begin(LayoutProto layout) {
-        unconfirmed = Optional.empty();
+    private void begin(ResultFrame frame) {
+        run.ifPresent(submission -> submission.answered(frame));
+        LayoutProto layout = frame.getLayout();
         if (snapshot.isEmpty()) {
             snapshot = OptionalLong.of(layout.getSnapshot());
             snapshotId = layout.getSnapshotId();

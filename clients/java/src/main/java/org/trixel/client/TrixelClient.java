@@ -340,6 +340,12 @@ public final class TrixelClient implements AutoCloseable {
         return jobs.run(job, snapshot, sink, progress);
     }
 
+    /** As {@code run}, and sooner done if {@link JobReport#job} will be asked for at once, which then neither waits nor fails. */
+    public JobReport runForId(
+            JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
+        return jobs.runForId(job, snapshot, sink, progress);
+    }
+
     /** Runs a job, and makes its result a dataset, or replaces the steps in its range. No value comes to this client. */
     public SaveReport save(JobText job, Optional<SnapshotName> snapshot, String dataset, ProgressListener progress) {
         return jobs.save(job, snapshot, dataset, progress);
@@ -361,6 +367,7 @@ public final class TrixelClient implements AutoCloseable {
 
     @Override
     public void close() {
+        jobs.close();
         nodes.close();
     }
 }

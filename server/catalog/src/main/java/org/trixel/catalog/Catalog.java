@@ -47,6 +47,9 @@ import org.trixel.protocol.v1.UpgradeStatus;
  * large fails with {@code LIMIT_EXCEEDED}.
  */
 public interface Catalog extends AutoCloseable {
+    /** See {@link #confirmLater}. */
+    Duration MAX_LATE_RECORD_WAIT = Duration.ofMinutes(5);
+
     /**
      * Creates a dataset. Refuses a name that another request has taken ({@code DATASET_EXISTS}), and a dataset that
      * fails {@code DatasetCheck}.
@@ -98,6 +101,18 @@ public interface Catalog extends AutoCloseable {
      * Refuses a job that names a dropped dataset ({@code UNKNOWN_DATASET}).
      */
     JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
+
+    /**
+     * A read barrier that needs no leader, for all but the records of jobs. It takes half a second at most, and returns false
+     * if it came to nothing, as it does before format 10. A write must then do.
+     */
+    boolean syncByQuorum();
+
+    /**
+     * Writes a small job's record, with the snapshot that it has, and does not wait for that. The record is lost if this node
+     * dies first, or reaches no leader for minutes. Returns false, and does nothing, if too many are waiting.
+     */
+    boolean confirmLater(JobRecord job);
 
     /**
      * Changes the settings for splitting hot tiles, as far as they are given. Refuses bad ones ({@code BAD_ARGUMENT}),

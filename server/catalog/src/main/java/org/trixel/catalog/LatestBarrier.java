@@ -3,6 +3,7 @@ package org.trixel.catalog;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /** Knows up to what moment the replica is sure to hold every write that was acknowledged anywhere. Thread-safe. */
@@ -14,6 +15,16 @@ final class LatestBarrier {
         Stopwatch sinceBegun = new Stopwatch();
         barrier.run();
         passed(sinceBegun);
+    }
+
+    /** Likewise, for one that may give up, and then returns false. It need not bring the records of jobs. */
+    boolean tryToPass(BooleanSupplier barrier) {
+        Stopwatch sinceBegun = new Stopwatch();
+        boolean hasPassed = barrier.getAsBoolean();
+        if (hasPassed) {
+            passed(sinceBegun);
+        }
+        return hasPassed;
     }
 
     private synchronized void passed(Stopwatch sinceBegun) {

@@ -59,6 +59,8 @@ import org.trixel.protocol.v1.UpgradeStatus;
  * implementing {@link #propose}: {@link RatisCatalog} with Raft, and the simulation and the test fixtures without.
  */
 public abstract class LoggedCatalog implements Catalog {
+    private static final int FIRST_FORMAT_WITH_QUORUM_READS = 10;
+
     private final JobWriteBatcher jobWriteBatcher;
     private final LatestBarrier barrier = new LatestBarrier();
 
@@ -70,6 +72,11 @@ public abstract class LoggedCatalog implements Catalog {
 
     /** Returns the command's value once the replica has applied it, or throws its refusal. */
     protected abstract long propose(Command command, Duration timeout);
+
+    /** See {@link #syncByQuorum}. A log without voters has none. */
+    protected boolean catchUpByQuorum() {
+        return false;
+    }
 
     /** Proposes a command under this thread's {@link Authorship}. */
     public long write(Command command, Duration timeout) {
@@ -154,13 +161,8 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout) {
-        Optional<Author> author = Authorship.current(view()).filter(_ -> view().format() >= AuthorRights.FIRST_FORMAT);
-        Command.Job.Builder signed = Command.Job.newBuilder()
-                .setRecord(RegionFileTable.withChecksum(job, view().format()).toBuilder()
-                        .setSnapshot(snapshot.orElse(0)))
-                .setPinned(snapshot.isPresent());
-        author.ifPresent(signed::setAuthor);
-        Command.Job entry = signed.build();
+        Optional<Author> author = author();
+        Command.Job entry = entryOf(job, snapshot, author);
         requireFormatOf(entry, timeout);
         replica().checkRoom(entry.getRecord());
         JobId id = new JobId(job.getId());
@@ -185,6 +187,33 @@ public abstract class LoggedCatalog implements Catalog {
             return new TrixelException(
                     ErrorCode.UNKNOWN_SNAPSHOT, "The version did not exist yet when the job arrived. Submit it again.");
         });
+    }
+
+    private Optional<Author> author() {
+        return Authorship.current(view()).filter(_ -> view().format() >= AuthorRights.FIRST_FORMAT);
+    }
+
+    private Command.Job entryOf(JobRecord job, OptionalLong snapshot, Optional<Author> author) {
+        Command.Job.Builder signed = Command.Job.newBuilder()
+                .setRecord(RegionFileTable.withChecksum(job, view().format()).toBuilder()
+                        .setSnapshot(snapshot.orElse(0)))
+                .setPinned(snapshot.isPresent());
+        author.ifPresent(signed::setAuthor);
+        return signed.build();
+    }
+
+    @Override
+    public boolean syncByQuorum() {
+        return view().format() >= FIRST_FORMAT_WITH_QUORUM_READS
+                && hasCaughtUp()
+                && barrier.tryToPass(this::catchUpByQuorum);
+    }
+
+    @Override
+    public boolean confirmLater(JobRecord job) {
+        Command.Job entry = entryOf(job, OptionalLong.of(job.getSnapshot()), author());
+        replica().checkRoom(entry.getRecord());
+        return jobWriteBatcher.writeLater(entry, MAX_LATE_RECORD_WAIT);
     }
 
     @Override

@@ -25,6 +25,7 @@ import org.trixel.catalog.peer.LeaderWatch;
 import org.trixel.catalog.peer.LogLearner;
 import org.trixel.catalog.peer.LongPolls;
 import org.trixel.catalog.peer.NodeIdentity;
+import org.trixel.catalog.peer.QuorumReads;
 import org.trixel.catalog.peer.SeatOffer;
 import org.trixel.catalog.peer.UpgradeCoordinator;
 import org.trixel.catalog.placement.VoterSeat;
@@ -61,6 +62,7 @@ public final class RatisCatalog extends LoggedCatalog {
     private final CommandWriter writer;
     private final UpgradeCoordinator upgrades;
     private final MembershipManager membership;
+    private final QuorumReads quorumReads;
     private final CatalogService service;
     private final RecoveryCoordinator recovery;
     private final CatalogBackup backup;
@@ -120,7 +122,8 @@ public final class RatisCatalog extends LoggedCatalog {
             membership = new MembershipManager(
                     node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom, diskHasFailed);
             LongPolls polls = new LongPolls(replica);
-            service = new CatalogService(node, peers, polls, membership::resume, catalogThreads.threads());
+            quorumReads = new QuorumReads(node, peers);
+            service = new CatalogService(node, peers, polls, quorumReads, membership::resume, catalogThreads.threads());
             recovery = new RecoveryCoordinator(node, peers, writer, settings.health());
             backup = new CatalogBackup(node, peers, recovery, permit);
             catalogThreads.repeat(recovery::watchForSuccessor);
@@ -200,6 +203,15 @@ public final class RatisCatalog extends LoggedCatalog {
     protected long propose(Command command, Duration timeout) {
         requireFormatOf(command, timeout);
         return writer.write(command, timeout);
+    }
+
+    @Override
+    protected boolean catchUpByQuorum() {
+        try {
+            return quorumReads.catchUp();
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
     }
 
     @Override

@@ -79,6 +79,10 @@ final class FakeLeader implements AutoCloseable {
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
 
     FakeLeader(Path root, VoterSeat seat) throws IOException, InterruptedException {
+        this(root, seat, VoterStart.FRESH);
+    }
+
+    FakeLeader(Path root, VoterSeat seat, VoterStart start) throws IOException, InterruptedException {
         nodes = new TestFederation(root, 3);
         Federation federation = nodes.federation;
         Member member = federation.member(seat.node());
@@ -104,7 +108,7 @@ final class FakeLeader implements AutoCloseable {
                 federation.without(new Member(GONE, member.site(), TestNode.LOOPBACK, 1, 2)),
                 100,
                 () -> {});
-        this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, VoterStart.FRESH);
+        this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, start);
     }
 
     void revoke(String node) {

@@ -104,6 +104,24 @@ class SeatChangesTest {
         }
     }
 
+    /** Replicas still show the old seats, which would not hear of what the new ones commit. */
+    @Test
+    void noQuorumReadSucceedsHalfWay() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            found(nodes);
+            nodes.join("c2");
+            await("it reads by a quorum", nodes.catalog("c1")::syncByQuorum);
+            try (HalfChange change = new HalfChange(nodes, List.of("a1", "b1", "c1", "c2"), _ -> true)) {
+                nodes.drain("a1", "c1");
+                change.awaitLeader();
+
+                await("the voters refuse", () -> !nodes.catalog("c1").syncByQuorum());
+                Thread.sleep(1500);
+                assertThat(nodes.catalog("c1").syncByQuorum()).isFalse();
+            }
+        }
+    }
+
     /** Otherwise the old seats, which have not heard of the change, could elect a second leader. */
     @Test
     void aLeaderElectedHalfWayStillNeedsTheOldSeats() throws Exception {

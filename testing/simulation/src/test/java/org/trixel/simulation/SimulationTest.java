@@ -28,6 +28,7 @@ import org.trixel.simulation.scenario.Detours;
 import org.trixel.simulation.scenario.FourthSite;
 import org.trixel.simulation.scenario.Healing;
 import org.trixel.simulation.scenario.HungDisks;
+import org.trixel.simulation.scenario.LateRecords;
 import org.trixel.simulation.scenario.LongStrays;
 import org.trixel.simulation.scenario.MixedSizes;
 import org.trixel.simulation.scenario.NearCopies;
@@ -124,6 +125,7 @@ class SimulationTest {
             Map.entry("silent", SilentNodes.class),
             Map.entry("wide", WideSites.class),
             Map.entry("shared", SharedEntries.class),
+            Map.entry("late", LateRecords.class),
             Map.entry("bulk", BulkIngests.class),
             Map.entry("timeless", TimelessSplits.class),
             Map.entry("sizes", MixedSizes.class),
@@ -405,6 +407,21 @@ class SimulationTest {
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains("confirmations shared an entry", "job done after retries");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void jobsThatAreRecordedLaterReadOneFreshSnapshot() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, LateRecords.class).play(seeds(System.getProperty("seeds", "1-6")), JVMS);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dlate -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains(
+                        "quorum read", "job without a leader", "job took a second id", "job resumed without a record");
     }
 
     @Test

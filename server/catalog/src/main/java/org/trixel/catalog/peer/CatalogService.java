@@ -25,8 +25,12 @@ import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
+import org.trixel.catalog.v1.LogTail;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.ProposeRequest;
+import org.trixel.catalog.v1.ReadByQuorumReply;
+import org.trixel.catalog.v1.ReadByQuorumRequest;
+import org.trixel.catalog.v1.ReadTailRequest;
 import org.trixel.catalog.v1.ResumeReply;
 import org.trixel.catalog.v1.ResumeRequest;
 import org.trixel.catalog.v1.Standing;
@@ -55,6 +59,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
     private final LongPolls polls;
+    private final QuorumReads quorumReads;
     private final Function<ResumeRequest, ResumeReply> resume;
     private final Executor threads;
 
@@ -62,10 +67,12 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             CatalogNodeContext node,
             CatalogPeerClient peers,
             LongPolls polls,
+            QuorumReads quorumReads,
             Function<ResumeRequest, ResumeReply> resume,
             Executor threads) {
         this.peers = peers;
         this.polls = polls;
+        this.quorumReads = quorumReads;
         this.resume = resume;
         this.node = node;
         this.threads = threads;
@@ -150,6 +157,29 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             node.replica().historyOf(request.getVersion()).ifPresent(answer::setVersionHistory);
         }
         return answer.build();
+    }
+
+    @Override
+    public void readTail(ReadTailRequest request, StreamObserver<LogTail> reply) {
+        handleAtOnce(reply, () -> {
+            checkBootstrap(request.getBootstrapId());
+            LogTail tail = quorumReads.ownTail(request.getSeatsList());
+            checkBootstrap(request.getBootstrapId());
+            complete(reply, tail);
+        });
+    }
+
+    @Override
+    public void readByQuorum(ReadByQuorumRequest request, StreamObserver<ReadByQuorumReply> reply) {
+        handleAtOnce(reply, () -> {
+            checkBootstrap(request.getBootstrapId());
+            var _ = quorumReads
+                    .runRound()
+                    .thenAccept(answer -> handleAtOnce(reply, () -> {
+                        checkBootstrap(request.getBootstrapId());
+                        complete(reply, answer);
+                    }));
+        });
     }
 
     @Override

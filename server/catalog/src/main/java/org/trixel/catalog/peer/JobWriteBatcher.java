@@ -34,6 +34,9 @@ public final class JobWriteBatcher {
 
     private static final int MAX_JOBS_PER_WRITE = 128;
 
+    /** Beyond this many, a job must wait for its own write, which holds its client back. */
+    private static final int MAX_WAITING_FOR_LATER = 256;
+
     private record Waiter(Optional<Command.Job> job, IdleTimeout idleTimeout, CompletableFuture<Void> written) {}
 
     private final ToLongBiFunction<Command, Duration> writer;
@@ -79,6 +82,19 @@ public final class JobWriteBatcher {
         } finally {
             withdraw(waiter);
         }
+    }
+
+    /** Returns at once, and false if it has not taken the job. Nobody learns whether the write succeeds. */
+    public synchronized boolean writeLater(Command.Job job, Duration timeout) {
+        if (waiting.size() >= MAX_WAITING_FOR_LATER || job.getSerializedSize() > MAX_BATCHED_JOB_BYTES) {
+            return false;
+        }
+        try {
+            enqueue(new Waiter(Optional.of(job), new IdleTimeout(timeout), new CompletableFuture<>()));
+        } catch (RejectedExecutionException e) {
+            throw CatalogTimeout.nodeIsStopping().causedBy(e);
+        }
+        return true;
     }
 
     private synchronized void enqueue(Waiter waiter) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,7 +49,9 @@ import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.DiskMarkRecord;
+import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.LogTail;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.Testimony;
 import org.trixel.catalog.v1.VoterState;
@@ -203,6 +206,33 @@ public final class RaftVoter implements AutoCloseable {
                     .setState(state)
                     .build());
         } catch (IllegalStateException | IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * For a quorum read. Empty unless this disk has forgotten nothing, and the log's latest configuration is just those seats:
+     * during and after a change, a majority of them no longer has every committed entry.
+     */
+    public Optional<LogTail> tailAmong(List<String> seats) {
+        RaftConfiguration latest = division.getRaftConf();
+        if (!isAlive()
+                || !isProven()
+                || !latest.getPreviousPeers().isEmpty()
+                || !Set.copyOf(seats)
+                        .equals(latest.getCurrentPeers().stream()
+                                .map(peer -> peer.getId().toString())
+                                .collect(Collectors.toSet()))) {
+            return Optional.empty();
+        }
+        return LogTails.of(replica, division.getRaftLog().getNextIndex() - 1, this::entryAt)
+                .map(tail -> tail.setSeat(division.getId().toString()).build());
+    }
+
+    private Optional<Entry> entryAt(long index) {
+        try {
+            return Optional.ofNullable(division.getRaftLog().get(index)).map(RatisStateMachine::decode);
+        } catch (IOException _) {
             return Optional.empty();
         }
     }

@@ -69,6 +69,9 @@ public final class CatalogReplica implements AutoCloseable {
 
     private volatile boolean isSetAside;
 
+    /** Set before the head that it stands for is published. Empty after the state was read or replaced as a whole. */
+    private volatile Optional<LastChange> lastChange = Optional.empty();
+
     /**
      * @param entriesKept how many of the latest entries followers can get from here, unless they are large
      * @param onChange called after all but jobs have changed; must not block
@@ -186,6 +189,11 @@ public final class CatalogReplica implements AutoCloseable {
             // An acknowledgement then rests on nodes without a seat too, which have the entry in no log.
             store.sync();
         }
+        boolean isChange = entry.getSeatsCount() > 0
+                || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET);
+        if (isChange || lastChange.isEmpty()) {
+            lastChange = Optional.of(LastChange.at(outcome.head()));
+        }
         view.recentChanges().add(head().getVersion(), outcome.head().getVersion(), outcome.cellChange());
         switch (outcome.kind()) {
             case CREATE,
@@ -208,8 +216,7 @@ public final class CatalogReplica implements AutoCloseable {
         }
         tellProposer(entry.getProposal().getId(), outcome);
         entry.getProposal().getMergedIdsList().forEach(id -> tellProposer(id, outcome));
-        announce(entry.getSeatsCount() > 0
-                || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET));
+        announce(isChange);
     }
 
     private void tellProposer(ByteString id, CatalogStateMachine.Outcome outcome) {
@@ -284,6 +291,18 @@ public final class CatalogReplica implements AutoCloseable {
     public List<Entry> entriesAfter(long index) {
         checkNotSetAside();
         return recent.between(index + 1, index());
+    }
+
+    /** It covers at least what a head had that was read before this call. */
+    public LastChange lastChange() {
+        return lastChange.orElseGet(() -> LastChange.at(head()));
+    }
+
+    /** False if the replica has not reached that entry, or no longer keeps it. */
+    public boolean hasOtherHistoryAt(long index, long historyThere) {
+        return history.historyAt(head(), index)
+                .filter(own -> own != historyThere)
+                .isPresent();
     }
 
     /** The hash of all entries up to the one that made a version. Empty if this replica has made no such version. */
@@ -429,6 +448,7 @@ public final class CatalogReplica implements AutoCloseable {
 
     /** The state has moved on by entries that this replica has not seen. */
     private void announceReplacedState() {
+        lastChange = Optional.empty();
         view.publishFromStore();
         releaseListeners.forEach(IngestRegistry.Listener::stateReplaced);
         announce(true);

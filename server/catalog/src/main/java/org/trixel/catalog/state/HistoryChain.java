@@ -113,7 +113,7 @@ final class HistoryChain {
         return !entry.hasHistoryBefore() || entry.getHistoryBefore() == history;
     }
 
-    private Optional<Long> historyAt(Head head, long index) {
+    Optional<Long> historyAt(Head head, long index) {
         return index == head.getIndex()
                 ? Optional.of(head.getHistory())
                 : recent.at(index + 1).map(Entry::getHistoryBefore);

@@ -104,7 +104,7 @@ public final class AnswerChecker {
                     windows.get(index).table());
             try {
                 JSON.writeValue(
-                        cases.resolve(answer.report().job() + "-" + index + ".json")
+                        cases.resolve(answer.report().nameInLogs() + "-" + index + ".json")
                                 .toFile(),
                         contents);
             } catch (IOException e) {
@@ -124,6 +124,7 @@ public final class AnswerChecker {
     }
 
     private static String label(JobAnswer answer) {
-        return "Job %s (%s)".formatted(answer.report().job(), answer.query().kind());
+        return "Job %s (%s)"
+                .formatted(answer.report().nameInLogs(), answer.query().kind());
     }
 }

@@ -74,7 +74,7 @@ public record TimedRequest(
                 cells,
                 crossSiteBytes(),
                 answer.map(done -> done.report().usage().getRetriedTasks()).orElse(0L),
-                answer.map(done -> done.report().job().toString()).orElse(""),
+                answer.map(done -> done.report().nameInLogs().toString()).orElse(""),
                 error.replaceAll("[,\"\\s]+", " "));
     }
 }

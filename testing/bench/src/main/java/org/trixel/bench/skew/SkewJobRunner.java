@@ -45,7 +45,7 @@ final class SkewJobRunner {
         JobAnswer before = latest.put(job.name(), new JobAnswer(job.query(), report, sample));
         if (!Arrays.deepEquals(whole.values, first.computeIfAbsent(job.name(), _ -> whole).values)
                 || (before != null && !countsAgree(before.report(), report))) {
-            differing.add("Job %s (%s) differs from an earlier answer".formatted(report.job(), job.name()));
+            differing.add("Job %s (%s) differs from an earlier answer".formatted(report.nameInLogs(), job.name()));
         }
         runs.incrementAndGet();
         cellBytesWithinSites.add(cellBytes(report.usage().getWithinSite()));

@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.peer.SharedConfirmations;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogTails;
 import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.IngestRegistry;
@@ -23,6 +25,7 @@ import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.LogTail;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.view.CatalogView;
@@ -55,6 +58,7 @@ public final class CatalogLog {
     private final List<Hold> holds = new ArrayList<>();
     private List<Member> voters;
     private int elections;
+    private Duration answerDelay = Duration.ZERO;
     private Optional<Duration> tick = Optional.empty();
     private List<Proposal> sharers = new ArrayList<>();
 
@@ -221,6 +225,35 @@ public final class CatalogLog {
 
     boolean reaches(Host follower) {
         return hasMajority(voter -> links.isOpen(voter, follower));
+    }
+
+    /**
+     * A voter's answer in a quorum read. Entries are committed as they are appended, so every log is whole, and it is the
+     * readers that lag. No answer comes from a voter that is out of reach.
+     */
+    CompletableFuture<LogTail> readTail(Host reader, VoterSeat seat, List<String> seats) {
+        CompletableFuture<LogTail> answer = new CompletableFuture<>();
+        Host voter = nodes.get(seat.node());
+        if (voter == null || !links.isOpen(reader, voter) || links.breaks()) {
+            return answer;
+        }
+        director.after(links.delay(reader, voter), () -> {
+            if (voter.isRunning()
+                    && links.isOpen(voter, reader)
+                    && seats.equals(truth.head().getSeatsList())) {
+                LogTail tail = LogTails.of(truth, truth.index(), _ -> Optional.empty())
+                        .orElseThrow()
+                        .setSeat(seat.id())
+                        .build();
+                director.after(links.delay(voter, reader).plus(answerDelay), () -> answer.complete(tail));
+            }
+        });
+        return answer;
+    }
+
+    /** From now on the answers of quorum reads take so much longer on their way back. */
+    public void delayAnswers(Duration delay) {
+        answerDelay = delay;
     }
 
     List<Entry> after(long index) {

@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.peer.CatalogTimeout;
+import org.trixel.catalog.peer.QuorumRounds;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
@@ -39,6 +40,7 @@ final class SimulatedCatalog extends LoggedCatalog {
     private final CatalogLog log;
     private final CatalogReplica replica;
     private final List<Runnable> listeners = new ArrayList<>();
+    private final QuorumRounds rounds;
     private boolean ready;
 
     SimulatedCatalog(Machine machine, Host host, CatalogLog log, KeyValueStore store, Federation federation) {
@@ -47,6 +49,7 @@ final class SimulatedCatalog extends LoggedCatalog {
         this.host = host;
         this.log = log;
         replica = new CatalogReplica(store, federation, 1, () -> listeners.forEach(Runnable::run));
+        rounds = new QuorumRounds(replica, (voter, seats) -> log.readTail(host, voter, seats));
         Semaphore news = log.join(host);
         host.start(() -> follow(news));
         host.start(this::registerUnlessRemoved);
@@ -124,6 +127,16 @@ final class SimulatedCatalog extends LoggedCatalog {
         } finally {
             outcome.cancel(false);
         }
+    }
+
+    /** Each node runs its own rounds. */
+    @Override
+    protected boolean catchUpByQuorum() {
+        long committed = log.view().version();
+        boolean hasCaughtUp = InterruptibleWaits.join(rounds.next()).isPresent();
+        host.world().check(!hasCaughtUp || view().version() >= committed, "A quorum read missed version %s", committed);
+        host.world().count(hasCaughtUp ? "quorum read" : "quorum read came to nothing");
+        return hasCaughtUp;
     }
 
     @Override

@@ -84,6 +84,13 @@ public final class Promises {
         return jobs.keySet().stream().filter(id).findFirst().map(jobs::get).map(this::isKept);
     }
 
+    /** Whether the log has that job at that snapshot, or has had it for as long as it must. */
+    public boolean allowsShowing(JobId id, long snapshot) {
+        return catalog.job(id)
+                .map(record -> record.getSnapshot() == snapshot)
+                .orElseGet(() -> keepsJob(id.text()::equals).equals(Optional.of(false)));
+    }
+
     public boolean exists(Archive archive) {
         return present.contains(archive);
     }

@@ -9,16 +9,20 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.trixel.catalog.v1.Command;
 import org.trixel.client.JobReport;
 import org.trixel.client.PartLimits;
 import org.trixel.client.ProgressListener;
+import org.trixel.client.TrixelClient;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tilings;
@@ -166,23 +170,44 @@ final class Users {
         long acknowledged = history.newestAcknowledged();
         OptionalLong pinned =
                 dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
-        run(question, pinned);
+        run(question, pinned, UnaryOperator.identity(), dice.chance(0.5) ? this::checkId : _ -> {});
     }
 
     void runAtNewest(Question plain) {
-        run(adapt(plain), OptionalLong.empty());
+        runAtNewest(plain, _ -> {});
     }
 
-    private void run(Question question, OptionalLong pinned) {
+    /** @param then runs in the client's process, once the answer has been checked */
+    void runAtNewest(Question plain, Consumer<JobReport> then) {
+        run(adapt(plain), OptionalLong.empty(), UnaryOperator.identity(), then);
+    }
+
+    void runAt(Member node, Question question) {
+        run(question, OptionalLong.empty(), _ -> requests.clientOf(node), this::checkId);
+    }
+
+    void checkId(JobReport report) {
+        JobId id = report.job();
+        world.check(
+                promises.allowsShowing(id, report.snapshot()),
+                "The id %s was shown, and the log has no such job at version %s",
+                id,
+                report.snapshot());
+    }
+
+    private void run(
+            Question question, OptionalLong pinned, UnaryOperator<TrixelClient> through, Consumer<JobReport> then) {
         long acknowledged = history.newestAcknowledged();
         requests.make(
                 "job",
                 question + " at " + pinned,
                 refusalsOf(question, pinned),
-                client -> unlessTooNarrow(question, () -> {
+                usual -> unlessTooNarrow(question, () -> {
+                    TrixelClient client = through.apply(usual);
                     Received result = new Received(world, history, question);
                     JobReport report = client.run(question.text(), pinned, result, ProgressListener.NONE);
                     result.checkReport(report, pinned.orElse(acknowledged), pinned.orElse(history.newest()));
+                    then.accept(report);
                 }));
     }
 

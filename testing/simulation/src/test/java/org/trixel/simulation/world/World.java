@@ -75,6 +75,17 @@ public final class World {
         return hasHeavyPartners;
     }
 
+    /** Before any node starts. No result then has stripes. */
+    public void keepResultsSmall() {
+        knobs = new Knobs(
+                knobs.cores(),
+                knobs.groupsPerChunk(),
+                knobs.groupsPerBand(),
+                knobs.sweepAfter(),
+                knobs.removalDelay(),
+                false);
+    }
+
     public Knobs knobs() {
         return knobs;
     }

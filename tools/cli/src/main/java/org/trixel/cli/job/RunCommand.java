@@ -49,7 +49,7 @@ public final class RunCommand extends FetchingCommand {
     public void run() {
         if (output != null && dataset == null) {
             JobText text = job.read();
-            fetch(output, (sink, client, progress) -> client.run(text, job.snapshot(), sink, progress));
+            fetch(output, (sink, client, progress) -> client.runForId(text, job.snapshot(), sink, progress));
         } else if (output == null && dataset != null) {
             save(job.read(), dataset);
         } else {

@@ -41,7 +41,8 @@ import org.trixel.protocol.v1.SubmitRequest;
 
 /**
  * Admission control for jobs, and the first step of each at its coordinator. It checks the job's text against the
- * datasets, and <em>confirms</em> the job by writing its record to the catalog, which fixes its snapshot. It then
+ * datasets, and <em>confirms</em> the job by writing its record to the catalog, which fixes its snapshot. A small run's
+ * comes from a quorum read instead, and its record follows, unless its client needs the id at once. It then
  * refuses the job if its estimated result or cross-site bytes pass the {@link JobLimits}. Confirming is idempotent: a
  * repeat with the same id gets the first snapshot. It also answers {@code Explain}, which estimates a job without
  * confirming it. Thread-safe.
@@ -81,13 +82,14 @@ public final class JobAdmission {
     }
 
     /**
-     * Writes the job's record to the catalog, unless it is there already, and returns its plan.
+     * Fixes the job's snapshot, and returns its plan. The catalog then has its record, unless the request lets that follow.
      *
      * @param beforeWrite is told the record that the log will have if no commit comes first, and may refuse it
      */
     JobPlan confirm(SubmitRequest request, JobCaller caller, Consumer<JobPlanner.Checked> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = askedSnapshot(request, timeout);
+        boolean mayRead = request.getMayRecordLater() && !request.getDetached();
         // A repeat keeps the first confirmation, whatever has been dropped or has expired since.
         while (!plans.isConfirmed(new JobId(request.getId()))) {
             JobPlanner.Checked checked = plans.check(record(request), snapshot, datasetCheck(request, caller), timeout);
@@ -99,6 +101,11 @@ public final class JobAdmission {
                     refuseBeforeListing(checked, snapshot, caller, timeout);
                 }
                 beforeWrite.accept(checked);
+                Optional<JobPlan> read =
+                        mayRead ? confirmByReading(request, snapshot, checked, caller) : Optional.empty();
+                if (read.isPresent()) {
+                    return admit(read.get(), caller);
+                }
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {
                 // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
@@ -117,9 +124,58 @@ public final class JobAdmission {
         checkLimitsAfresh(plan);
         checkSameJob(request, snapshot, plan.record());
         checkClientLimit(request, plan);
+        return admit(plan, caller);
+    }
+
+    private static JobPlan admit(JobPlan plan, JobCaller caller) {
         JobLog.confirmed(plan.record());
         caller.admitted(plan.record());
         return plan;
+    }
+
+    /**
+     * Fixes a small job's snapshot by a quorum read, and leaves its record to be written meanwhile. Empty if the job must be
+     * written first after all, which also makes any refusal the log's.
+     */
+    private Optional<JobPlan> confirmByReading(
+            SubmitRequest request, OptionalLong snapshot, JobPlanner.Checked guess, JobCaller caller) {
+        try {
+            if (!isSmall(guess) || !needsNoPin(guess) || !catalog.syncByQuorum()) {
+                return Optional.empty();
+            }
+            // Anew, since this node has only now seen every drop and revocation that came before the job.
+            Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+            JobPlanner.Checked checked = plans.check(record(request), snapshot, datasetCheck(request, caller), timeout);
+            checkSnapshotId(request, checked);
+            JobPlan plan = guessed(checked);
+            checkClientLimit(request, plan);
+            return isSmall(checked)
+                            && needsNoPin(checked)
+                            && !plans.isConfirmed(plan.id())
+                            && catalog.confirmLater(plan.record())
+                    ? Optional.of(plan)
+                    : Optional.empty();
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.CANCELLED) {
+                throw e;
+            }
+            TrixelException.throwIfInterrupted();
+            return Optional.empty();
+        }
+    }
+
+    /** Whether its snapshot will be offered, and so not be collected, for as long as its record may be on its way. */
+    private boolean needsNoPin(JobPlanner.Checked job) {
+        return job.record().getSnapshot() == catalog.view().version()
+                && catalog.retention().state().policy().versions().compareTo(Catalog.MAX_LATE_RECORD_WAIT) > 0;
+    }
+
+    /** The nodes that serve stripes look the job up by its id, and so need its record. */
+    private boolean isSmall(JobPlanner.Checked job) {
+        JobPlan plan = plans.of(job);
+        return JobPlan.isSentWhole(job.record())
+                && ChunkStreams.shareOf(plan).isSmall()
+                && !ResultPath.gainsFor(plan.estimate(), /* siteCores= */ 1).hasStripes();
     }
 
     /** A client may have written a dataset's box and levels into the job, which would read only a part of another. */

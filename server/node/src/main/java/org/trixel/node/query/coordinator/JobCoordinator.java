@@ -42,7 +42,7 @@ import org.trixel.protocol.v1.Usage;
  *   <li>The job passes the {@link JobGate}, which refuses it at once if the federation is overloaded.
  *   <li>{@link JobAdmission} has the {@link JobPlanner} check the job's text. If the {@link JobQueue} is full, the job
  *       is refused now, before it costs the catalog anything.
- *   <li>{@code JobAdmission} records the job in the catalog, which fixes its snapshot. Meanwhile
+ *   <li>{@code JobAdmission} records the job in the catalog, which fixes its snapshot, or has a quorum read fix it. Meanwhile
  *       {@link SpeculativeStart} begins steps 4 to 6 at the snapshot that it expects.
  *   <li>The planner derives the {@link JobPlan} for that snapshot, whose estimate must be within the {@link JobLimits}.
  *   <li>The job waits for its turn in the queue. A {@link ChunkDispatcher} then hands the chunks of the result to
@@ -96,7 +96,8 @@ public final class JobCoordinator {
             plan = new Witnesses(network, catalog)
                     .confirm(
                             Duration.ofMillis(request.getTimeoutMillis()),
-                            () -> admission.confirm(request, caller, _ -> {}));
+                            () -> admission.confirm(
+                                    request.toBuilder().clearMayRecordLater().build(), caller, _ -> {}));
         }
         if (plan.record().getDetached()) {
             JobStates.Work work = states.begin(plan.record());
@@ -302,6 +303,8 @@ public final class JobCoordinator {
     private void sendLayout(
             JobPlan plan, FetchRequest request, UnaryOperator<ResultLayout> completion, Consumer<ResultFrame> replies) {
         ResultFrame.Builder frame = ResultFrame.newBuilder().setLayout(admission.layout(plan, request, completion));
+        frame.setIsUnrecorded(request.getSubmission().getMayRecordLater()
+                && catalog.job(plan.id()).filter(plan.record()::equals).isEmpty());
         if (request.hasOnly()) {
             frame.setChunking(admission.chunking(plan));
         }

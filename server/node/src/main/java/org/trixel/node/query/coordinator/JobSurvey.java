@@ -58,6 +58,8 @@ record JobSurvey(PeerNetwork network, Catalog catalog) {
         reported.values().stream()
                 .filter(job -> job.getState() == State.RUNNING)
                 .limit(MAX_LISTED)
+                // A small run begins before its record is written, and could not be cancelled yet.
+                .filter(job -> catalog.jobs().isKept(new JobId(job.getJob())))
                 .forEach(jobs::add);
         reported.values().stream()
                 .filter(job -> job.getState() != State.RUNNING && !job.getDetached())
