@@ -291,7 +291,7 @@ class PinnedCoverage:
         if (key := (swath, json.dumps(job))) not in self._probes:
             self.described(swath)
             request = self.catalog.submission({swath.name: swath.generation})
-            request.text = key[1]
+            request.text, request.may_record_later = key[1], True
             with Assembly(table := MemoryTable(2**26)) as assembly:
                 Download(self.catalog.federation, request, on_layout=assembly.begin, on_blocks=assembly.accept).run()
                 assembly.finish()

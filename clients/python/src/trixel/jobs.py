@@ -68,7 +68,7 @@ class _Result:
             return _Result(self._federation, job_id, self._regions, self._finish).in_memory(MAX_BYTES)
         return self._labelled(lazy_dataset(layouts[0], chunking, fetch), job_id)
 
-    def _labelled(self, result: xr.Dataset, job_id: str) -> xr.Dataset:
+    def _labelled(self, result: xr.Dataset, job_id: str | None) -> xr.Dataset:
         result = labelled(result, job_id, self._regions, Catalog(self._federation))
         return self._finish(result) if self._finish else result
 
@@ -89,7 +89,8 @@ class _Result:
             report = self._into(assembly)
         if warns:
             _warn(report)
-        return self._labelled(table.header.decoded(table.values), report["job"])
+        is_recorded = isinstance(self._job, str) or not self._job.may_record_later
+        return self._labelled(table.header.decoded(table.values), report["job"] if is_recorded else None)
 
     def in_file(self, path: str | os.PathLike[str]) -> Path:
         with result_file(target := Path(path).expanduser()) as assembly:
@@ -237,11 +238,14 @@ class Submission:
             "refusal": plan.refusal or None,
         }
 
-    def compute(self, max_bytes: int, *, warns: bool = True) -> xr.Dataset:
+    def compute(self, max_bytes: int, *, warns: bool = True, shows_id: bool = True) -> xr.Dataset:
+        """A small job whose id nobody will see need not wait for the catalog's leader."""
+        self._request.may_record_later = not shows_id
         self._request.max_result_bytes = int(min(max_bytes, 2**62))
         return _Result(self._federation, self._request, self._regions, self._finish).in_memory(max_bytes, warns=warns)
 
     def download(self, path: str | os.PathLike[str]) -> Path:
+        self._request.may_record_later = True
         return _Result(self._federation, self._request, self._regions).in_file(path)
 
     def submit(self) -> Job:
@@ -270,9 +274,15 @@ class Submission:
 
 
 def as_in_numpy(
-    catalog: Catalog, query: Query, max_bytes: int, *, finish: Finish | None = None, warns: bool = True
+    catalog: Catalog,
+    query: Query,
+    max_bytes: int,
+    *,
+    finish: Finish | None = None,
+    warns: bool = True,
+    shows_id: bool = True,
 ) -> xr.Dataset:
     """A query's result, or an `InfinityError` if numpy's would differ."""
-    if (marked := infinities.marked(query)) == query:
-        return Submission(catalog, query, finish=finish).compute(max_bytes, warns=warns)
-    return infinities.checked(Submission(catalog, marked, finish=finish).compute(max_bytes, warns=warns))
+    marked = infinities.marked(query)
+    result = Submission(catalog, marked, finish=finish).compute(max_bytes, warns=warns, shows_id=shows_id)
+    return result if marked == query else infinities.checked(result)

@@ -83,7 +83,8 @@ def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Valu
 
 def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current: Run) -> dict[Node, Values]:
     # A shift has no partner at one end, say, and the user asked for no match.
-    result = as_in_numpy(catalog, query, max(current.max_bytes, MAX_BYTES), finish=lambda result: result, warns=False)
+    limit, shows_id = max(current.max_bytes, MAX_BYTES), current is run.get()
+    result = as_in_numpy(catalog, query, limit, finish=lambda result: result, warns=False, shows_id=shows_id)
     current.attributes.append(result.attrs)
     return {node: at_places(result[f"value{n}"], node, placed) for n, (node, placed) in enumerate(nodes.items())}
 

@@ -7,9 +7,10 @@ from trixel.query.frames import CYCLES
 from trixel.query.regions import Regions
 
 
-def labelled(result: xr.Dataset, job_id: str, features: Regions | None, nodes: written.Nodes) -> xr.Dataset:
+def labelled(result: xr.Dataset, job_id: str | None, features: Regions | None, nodes: written.Nodes) -> xr.Dataset:
     """`features` is what its regions are numbered by, if that is at hand."""
-    result.attrs["job_id"] = job_id
+    if job_id:
+        result.attrs["job_id"] = job_id
     if "region" in result.dims:
         if features := features or _regions_in_job(result, nodes):
             result.attrs["regions"] = features.text

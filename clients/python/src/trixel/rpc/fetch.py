@@ -11,6 +11,7 @@ from trixel.result.blocks import groups_in
 from trixel.rpc.cut_off import CutOffWatch
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.rpc.node import Node
+from trixel.rpc.run_submission import RunSubmission
 from trixel.rpc.stripes import Stripes
 from trixel.rpc.tally import Tally
 from trixel.v1.common_pb2 import Obstacle
@@ -40,7 +41,7 @@ class Download:
         self.chunking = Chunking()
         self._federation = federation
         self._job = job if isinstance(job, str) else job.id
-        self._unconfirmed = None if isinstance(job, str) else job
+        self._submission = None if isinstance(job, str) else RunSubmission(job)
         self._only = only
         self._on_layout, self._on_blocks, self._on_progress = on_layout, on_blocks, on_progress
         self._began = time.monotonic()
@@ -66,7 +67,10 @@ class Download:
         except Error as error:
             # A try that was turned away has sent no bytes that a tally would have to find.
             self._may_have_begun |= error.retry_after is None or self._chunk_count > 0
-            raise
+            if not (self._submission and self._submission.draw_second_id(error)):
+                raise
+            self._job = self._submission.id
+            self._try(node)
 
     def _fetch(self, node: Node) -> None:
         def accept(frame: ResultFrame) -> None:
@@ -88,12 +92,12 @@ class Download:
         request = self._request_for_rest(
             node,
             part=FetchRequest.FIRST if self._only is None else FetchRequest.WHOLE,
-            submission=self._unconfirmed,
+            submission=self._submission.if_unrecorded() if self._submission else None,
             only=None if self._only is None else ChunkSet(indices=self._only),
             omit_layout=self._only is not None and self._on_layout is None,
             wants_header=self._on_layout is not None and self._layout is None,
         )
-        if self._unconfirmed:
+        if request.HasField("submission"):
             request.submission.timeout_millis = request.catalog_timeout_millis
             request.submission.age_millis = int(1000 * (time.monotonic() - self._began))
         return request
@@ -139,6 +143,8 @@ class Download:
     def _note(self, frame: ResultFrame) -> None:
         reached = len(self._tally.done_chunks), self._fraction
         self._tally.add(frame)
+        if self._submission and frame.HasField("layout"):
+            self._submission.answered(frame)
         # A stripe tells only the fraction of its own chunks.
         self._chunk_count = frame.chunking.count if frame.stripes else self._chunk_count
         fraction = len(self._tally.done_chunks) / self._chunk_count if self._chunk_count else frame.progress.fraction
@@ -156,7 +162,7 @@ class Download:
             self._signs.progressed()
 
     def _begin(self, frame: ResultFrame) -> None:
-        self._layout, self.chunking, self._unconfirmed = frame.layout, frame.chunking, None
+        self._layout, self.chunking = frame.layout, frame.chunking
         if self._on_layout:
             self._on_layout(frame.layout)
         self._advance.progressed()
@@ -180,7 +186,7 @@ class Download:
             raise Unavailable(code, obstacle.message if obstacle else stalled)
 
     def report(self) -> dict[str, Any]:
-        """What `trixel run --json` would print."""
+        """What `trixel run --json` would print. The id is not to be shown if the job might be recorded later."""
         assert self._layout is not None
         return {
             "job": self._job,

@@ -2,6 +2,7 @@ package org.trixel.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.Usage;
@@ -15,6 +16,7 @@ import org.trixel.protocol.v1.Usage;
  * @param unmatched for each join's alias, how many of those cells had no partner
  * @param usage the bytes that nodes sent each other for the job, the bytes that they read, and its retries
  * @param warnings signs that the job did not ask what was meant, such as that it scanned no cell
+ * @param lateId present if the job was answered before the catalog had it
  */
 public record JobReport(
         JobId nameInLogs,
@@ -24,7 +26,7 @@ public record JobReport(
         Map<String, Long> unmatched,
         Usage usage,
         List<String> warnings,
-        Supplier<JobId> recordedId) {
+        Optional<Supplier<JobId>> lateId) {
     /** Of a job that the catalog has. */
     public JobReport(
             JobId job,
@@ -34,7 +36,7 @@ public record JobReport(
             Map<String, Long> unmatched,
             Usage usage,
             List<String> warnings) {
-        this(job, snapshot, snapshotId, cellsScanned, unmatched, usage, warnings, () -> job);
+        this(job, snapshot, snapshotId, cellsScanned, unmatched, usage, warnings, Optional.empty());
     }
 
     /**
@@ -42,7 +44,12 @@ public record JobReport(
      * this may wait for that, and fail as a submission would. Ask before the client is closed.
      */
     public JobId job() {
-        return recordedId.get();
+        return lateId.map(Supplier::get).orElse(nameInLogs);
+    }
+
+    /** As {@link #job}, but empty where that might have to wait. */
+    public Optional<JobId> jobIfRecorded() {
+        return lateId.isEmpty() ? Optional.of(nameInLogs) : Optional.empty();
     }
 
     /**

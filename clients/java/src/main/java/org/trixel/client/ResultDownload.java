@@ -1,6 +1,5 @@
 package org.trixel.client;
 
-import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -127,7 +126,7 @@ final class ResultDownload {
                 new TreeMap<>(counts.getUnmatchedMap()),
                 total,
                 List.copyOf(warnings),
-                run.<Supplier<JobId>>map(submission -> submission::recordedId).orElse(Suppliers.ofInstance(job)));
+                run.filter(submission -> submission.ifUnrecorded().isPresent()).<Supplier<JobId>>map(submission -> submission::recordedId));
     }
 
     private JobId id() {

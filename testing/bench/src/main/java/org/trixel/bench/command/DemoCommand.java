@@ -115,7 +115,7 @@ final class DemoCommand extends StagedCommand {
                 ResultFile file = ResultFile.create(result)) {
             JobText job = new JobText(query.text(true));
             return stage(
-                    "Running", () -> client.run(job, OptionalLong.empty(), sample.beside(file), ProgressListener.NONE));
+                    "Running", () -> client.runForId(job, OptionalLong.empty(), sample.beside(file), ProgressListener.NONE));
         }
     }
 

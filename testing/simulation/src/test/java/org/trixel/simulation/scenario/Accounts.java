@@ -121,6 +121,7 @@ public final class Accounts {
         InterruptibleWaits.sleep(TO_REACH_EVERY_NODE);
         checkEveryNodeRefuses();
         tags.keySet().forEach(tag -> run("owner", Optional.of(tag)));
+        runBehindTheHorizon();
         removeTags();
         world.check(history.newest() <= lastVersion, "A write took effect after its right was withdrawn");
         checkAudit();
@@ -238,6 +239,20 @@ public final class Accounts {
                 world.count("job behind the horizon");
             }
         });
+    }
+
+    /** The storm leaves it to chance whether the horizon has passed a tag when its job runs. */
+    private void runBehindTheHorizon() {
+        IdleTimeout time = new IdleTimeout(MAX_COLLECTION);
+        for (VersionTag tag : tags.keySet()) {
+            if (tag.getSnapshot() < history.newest()) {
+                while (cluster.log().view().horizon() <= tag.getSnapshot()) {
+                    world.check(!time.isOver(), "The horizon has not passed version %s", tag.getSnapshot());
+                    InterruptibleWaits.sleep(Duration.ofSeconds(5));
+                }
+                run("owner", Optional.of(tag));
+            }
+        }
     }
 
     private static boolean readsRain(Question question) {

@@ -13,15 +13,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.JobReport;
+import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.Traffic;
 
 /**
  * The answer of {@code trixel run} and {@code trixel result}: which job ran at which snapshot, how many cells it
  * scanned and how many bytes it read, and how many of each kind it sent between nodes. The components' names are the keys of the JSON
  * answer.
+ *
+ * @param job null if the job was answered before the catalog had it, since that id might never be fetched
  */
 public record JobSummary(
-        String job,
+        @Nullable String job,
         long snapshot,
         @Nullable String snapshotId,
         double seconds,
@@ -55,7 +58,7 @@ public record JobSummary(
 
     public static JobSummary of(JobReport report, Duration took) {
         return new JobSummary(
-                report.job().toString(),
+                report.jobIfRecorded().map(JobId::toString).orElse(null),
                 report.snapshot(),
                 Strings.emptyToNull(report.snapshotId()),
                 took.toMillis() / 1000.0,
@@ -76,8 +79,8 @@ public record JobSummary(
 
     String describe(String output) {
         List<String> lines = new ArrayList<>();
-        lines.add("Wrote %s in %s s: job %s, at snapshot %s."
-                .formatted(output, seconds, job, requireNonNullElse(snapshotId, snapshot)));
+        lines.add("Wrote %s in %s s%s, at snapshot %s."
+                .formatted(output, seconds, job == null ? "" : ": job " + job, requireNonNullElse(snapshotId, snapshot)));
         lines.add("Scanned %s%s; read %s; retried %s."
                 .formatted(
                         HumanFormat.count(cellsScanned, "cell"),

@@ -49,7 +49,8 @@ public final class RunCommand extends FetchingCommand {
     public void run() {
         if (output != null && dataset == null) {
             JobText text = job.read();
-            fetch(output, (sink, client, progress) -> client.runForId(text, job.snapshot(), sink, progress));
+            // The JSON always has the job's id.
+            fetch(output, (sink, client, progress) -> terminal().wantsJson() ? client.runForId(text, job.snapshot(), sink, progress) : client.run(text, job.snapshot(), sink, progress));
         } else if (output == null && dataset != null) {
             save(job.read(), dataset);
         } else {
