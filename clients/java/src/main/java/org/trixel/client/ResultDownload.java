@@ -126,7 +126,8 @@ final class ResultDownload {
                 new TreeMap<>(counts.getUnmatchedMap()),
                 total,
                 List.copyOf(warnings),
-                run.filter(submission -> submission.ifUnrecorded().isPresent()).<Supplier<JobId>>map(submission -> submission::recordedId));
+                run.filter(submission -> submission.ifUnrecorded().isPresent())
+                        .<Supplier<JobId>>map(submission -> submission::recordedId));
     }
 
     private JobId id() {

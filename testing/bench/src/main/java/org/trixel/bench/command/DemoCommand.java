@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.trixel.bench.check.AnswerChecker;
@@ -115,7 +115,8 @@ final class DemoCommand extends StagedCommand {
                 ResultFile file = ResultFile.create(result)) {
             JobText job = new JobText(query.text(true));
             return stage(
-                    "Running", () -> client.runForId(job, OptionalLong.empty(), sample.beside(file), ProgressListener.NONE));
+                    "Running",
+                    () -> client.runForId(job, Optional.empty(), sample.beside(file), ProgressListener.NONE));
         }
     }
 

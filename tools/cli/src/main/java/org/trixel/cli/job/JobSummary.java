@@ -80,7 +80,8 @@ public record JobSummary(
     String describe(String output) {
         List<String> lines = new ArrayList<>();
         lines.add("Wrote %s in %s s%s, at snapshot %s."
-                .formatted(output, seconds, job == null ? "" : ": job " + job, requireNonNullElse(snapshotId, snapshot)));
+                .formatted(
+                        output, seconds, job == null ? "" : ": job " + job, requireNonNullElse(snapshotId, snapshot)));
         lines.add("Scanned %s%s; read %s; retried %s."
                 .formatted(
                         HumanFormat.count(cellsScanned, "cell"),

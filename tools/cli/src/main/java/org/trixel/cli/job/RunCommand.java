@@ -50,7 +50,11 @@ public final class RunCommand extends FetchingCommand {
         if (output != null && dataset == null) {
             JobText text = job.read();
             // The JSON always has the job's id.
-            fetch(output, (sink, client, progress) -> terminal().wantsJson() ? client.runForId(text, job.snapshot(), sink, progress) : client.run(text, job.snapshot(), sink, progress));
+            fetch(
+                    output,
+                    (sink, client, progress) -> terminal().wantsJson()
+                            ? client.runForId(text, job.snapshot(), sink, progress)
+                            : client.run(text, job.snapshot(), sink, progress));
         } else if (output == null && dataset != null) {
             save(job.read(), dataset);
         } else {
