@@ -122,7 +122,7 @@ public final class RatisCatalog extends LoggedCatalog {
             membership = new MembershipManager(
                     node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom, diskHasFailed);
             LongPolls polls = new LongPolls(replica);
-            quorumReads = new QuorumReads(node, peers);
+            quorumReads = new QuorumReads(node, peers, logLearner);
             service = new CatalogService(node, peers, polls, quorumReads, membership::resume, catalogThreads.threads());
             recovery = new RecoveryCoordinator(node, peers, writer, settings.health());
             backup = new CatalogBackup(node, peers, recovery, permit);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +39,14 @@ public final class QuorumReads {
 
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
+    private final LogLearner learner;
     private final QuorumRounds rounds;
     private final Map<Member, IdleTimeout> resting = new ConcurrentHashMap<>();
 
-    public QuorumReads(CatalogNodeContext node, CatalogPeerClient peers) {
+    public QuorumReads(CatalogNodeContext node, CatalogPeerClient peers, LogLearner learner) {
         this.node = node;
         this.peers = peers;
+        this.learner = learner;
         rounds = new QuorumRounds(node.replica(), this::readTail);
     }
 
@@ -59,12 +62,14 @@ public final class QuorumReads {
                 && lineage.equals(node.identity().bootstrapId());
     }
 
-    /** Asks the site's next voter as well when one fails or is quiet, since the first may be the very leader that was lost. */
+    /** Asks the site's next voter as well when one fails or is quiet. The leader is the last, since it may be the busiest. */
     private Optional<LogTail> askThisSite(String lineage, IdleTimeout time) {
         resting.values().removeIf(IdleTimeout::isOver);
+        Optional<Member> leader = learner.route().map(WriteRoute::leader);
         Iterator<Member> relays = node.voters().stream()
                 .filter(voter -> voter.site().equals(node.self().site()))
                 .filter(voter -> !node.isRemoved(voter) && !resting.containsKey(voter))
+                .sorted(Comparator.comparing(voter -> leader.equals(Optional.of(voter))))
                 .toList()
                 .iterator();
         BlockingQueue<Optional<ReadByQuorumReply>> arrivals = new LinkedBlockingQueue<>();
