@@ -46,7 +46,8 @@ def test_the_catalog_returns_when_write_errors_have_passed(start_federation, tmp
             resource.prlimit(cluster.node(name)["pid"], resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
     def run(timeout):
-        return cluster.call("run", job, "-o", tmp_path / "out.csv", timeout=timeout)
+        """One that gives its id needs a write."""
+        return cluster.call("run", job, "-o", tmp_path / "out.csv", timeout=timeout, json=True)
 
     # A node is harmed only if it writes to its state meanwhile, and it takes two. The harm adds up.
     for _ in range(12):

@@ -25,7 +25,8 @@ def test_jobs_go_on_when_the_leaders_disk_hangs(start_federation, tmp_path):
         for _ in range(3):
             leader, other, _ = leader_and_others(cluster)
             with disks.hung(leader):
-                outcome = cluster.call("run", job, "-o", tmp_path / "out.csv", node=other, timeout="30s")
+                # One that gives its id needs a leader.
+                outcome = cluster.call("run", job, "-o", tmp_path / "out.csv", node=other, timeout="30s", json=True)
             assert outcome.status == 0, outcome
 
 
