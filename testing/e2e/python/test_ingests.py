@@ -218,3 +218,10 @@ def test_data_in_memory_keeps_its_bounds_and_its_calendar(cluster, store):
     assert store.query(job | {"compute": {"south": "min(lat + caps.pr * 0)"}}).compute().south == 47
     with pytest.raises(tx.Refused, match="other extents"):
         store.ingest("caps", data.assign(lat_bnds=(("lat", "bnds"), np.c_[lat + 2, lat - 2])))
+
+
+def test_data_in_memory_takes_a_pinned_tile_size(cluster, store):
+    data = grid(6, ["a"], [0, 1], [0, 1], time=DAYS)
+    store.ingest("pinned", data, create=True, tiles="longest")
+    store.ingest("pinned", data, tiles="longest")
+    assert cluster.json("dataset", "show", "pinned")["tiles"] == "longest"

@@ -17,7 +17,7 @@ from trixel.ingest.positions import unfit, with_bare_positions_as_coordinates
 
 Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
-_ONLY_FOR_CREATE = {"like", "variables", "halo_km", "halo_time", "force", "reading", "restart"}
+_ONLY_FOR_CREATE = {"like", "variables", "halo_km", "halo_time", "tiles", "force", "reading", "restart"}
 _ONLY_FOR_INGEST = {"replace", "incremental", "commit_every", "keep_last"}
 
 

@@ -21,7 +21,7 @@ from trixel.ingest.conventions import LONGEST_TO_SHORTEST_MONTH, Unusual
 from trixel.ingest.description import text_of
 from trixel.ingest.positions import Positions, unfit
 
-_NOT_OF_A_READING = {"halo_km", "halo_time", "force", "timeout", "replace"}
+_NOT_OF_A_READING = {"halo_km", "halo_time", "tiles", "force", "timeout", "replace"}
 _NO_OPTIONS = {"found", "reading", "unchecked-amounts"}
 _PLAIN_ATTRIBUTES = {"units", "standard_name", "axis", "bounds"}
 _RESERVED = re.compile(
