@@ -8,3 +8,46 @@ They were written before the run. [The run before](a-thousand-machines.md) had 4
 2. How much of the loss is the hosts'? Every machine times a fixed loop, and reports what its host and its tunnels take.
 3. Do the table of health and the timer stay calm in a site of hundreds?
 4. Does any job or ingest fail when a tenth of one site is killed under the mix?
+
+## The runs
+
+**No more than 500 machines could be had,** so the large run had 492 nodes and six drivers, and the small one 57 and three, one after the other. Both ran commit `2dd909028`, [as before](a-thousand-machines.md#the-machines):
+one core and 4 GiB a node, sites 40, 80 and 120 ms apart, and a day of rain for each node. The mix began straight after the load. Each figure is one run.
+The reference checked three jobs of the small run, and every job's cells were counted there. **In the large run those checks had not ended when the machines were given back.**
+
+| minute of the mix | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8, after the kill |
+|---|---|---|---|---|---|---|---|---|
+| 57: large jobs, million cells/s a core | 315 | 775 | 958 | 992 | 1,005 | 1,077 | 1,078 | |
+| 492 | 143 | 266 | 314 | 338 | 349 | 443 | 422 | |
+| 57: small jobs' p50; p99, s | 0.46; 8.7 | 0.31; 1.6 | 0.30; 0.9 | 0.29; 1.1 | 0.29; 1.2 | 0.28; 1.2 | 0.27; 0.9 | 0.29; 1.0 |
+| 492 | 0.85; 13 | 0.43; 4.3 | 0.40; 4.3 | 0.42; 4.4 | 0.48; 3.9 | 0.36; 3.6 | 0.40; 5.0 | 0.50; 6.8 |
+
+A rate counts only the jobs that ended before the mix did, so the last minutes have none. **A node among 492 does 0.35 to 0.41 of what it does among 57.**
+
+## Where the rest goes
+
+| in 30 s of minute 5 | 57 | 492 | ratio |
+|---|---|---|---|
+| The fixed loop, ms of processor: the median (the least to the most) | 21.8 (17 to 35) | 34.9 (26 to 48) | 0.62 |
+| A node's large scans, s | 13.3 | 9.2 | 0.70 |
+| Its calls: virtual threads and sockets | 6.1 | 5.4 | |
+| Its compilers | 2.0 | 1.6 | |
+| The machine's kernel and tunnel; taken by its host | 3.8; 2.2 | 4.3; 1.6 | |
+| Idle | 0.2 | 6.0 | |
+
+The ratio of 0.35 in that minute has three factors.
+
+1. **0.62 is the hosts'.** The same loop takes 1.6 times as long among 492, whose machines probably share cores with each other. Some of them also lacked AVX-512. Without this factor the ratio is 0.56 to 0.66, against a target of 0.85.
+2. **0.70 is idling, and ours.** See below.
+3. **0.80 is left,** in the cells that a second of scanning yields. A call brings a node one tile where it brought seven, and narrower vectors may have a part.
+
+## One node in eighty overloads itself
+
+About six nodes stayed overloaded for four to five minutes, and every large chunk has a tile on one of them. Each was a coordinator or a merger with many chunks in flight, at about 120 open calls a chunk.
+One that we profiled scanned for 0.3 s of 30. Three fifths of its samples were virtual threads, nearly all of them waking to look at a call, listing the tiles that were still lacking, or choosing a hedge.
+
+Its own lateness then timed its pings out, so it took 300 to 500 healthy nodes for dead. It forwarded its calls through others, opened 253 channels in 50 s, pulled chunks to itself, and fell behind the catalog's log.
+It did not call itself slow, since it judged that by its scans. The small run had no such node: there a chunk has 19 calls.
+
+**Two of 35,600 jobs and ingests failed, both with a clear error, and both at such a node.** They had been stuck for minutes, and ended within 31 s of the kill of 16 of one site's 164 nodes, a voter among them.
+Nothing that began after the kill failed. In the 30 s after it the small jobs' p99 was 7.1 s. Ingests waited behind each other, for up to four minutes.
