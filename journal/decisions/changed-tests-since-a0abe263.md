@@ -79,7 +79,7 @@ Any scan of a small job may now be hedged, and a healthy node on a crowded machi
 | Test | What could fail by chance | Change |
 |---|---|---|
 | `test_reads.py` | Both holders read a tile, which doubles `bytes_read`. | The three bounds are the same, at a site whose other holder is dead. A site with both has a new check, of under twice the bound. |
-| `test_warm_up.py`, last job | A hedge takes the colder node's tiles, so no partial comes from it. | One of up to eight jobs must get one. Each must count all cells. |
+| `test_warm_up.py`, last job | A hedge takes the colder node's tiles, so no partial comes from it. | The first job must get one, as at first, and the two restarted nodes hedge no scan (`trixel.noHedgedScans`). For a while any one of eight jobs would do, which passed a node that was asked only now and then. Allowing a retry in place of the partial would pass one that refused to scan. |
 | `ready_to_run` in `test_lost_nodes.py`, and `test_a_node_reads_a_mask_only_once` | The node to be frozen is already spared, so nothing is retried. Or a spared node reads the mask only in the second job. | They first wait until no node is spared. No assertion changed. |
 | `ForwardingTest.pingsGoRound…` | Three pongs were missing, once, under a heavy load. Probably each head was late by its handshakes, until one JVM had 70 at once. It was not reproduced. | The second head connects first. The assertions are the same, and a round in which the first was not reached is repeated. |
 

@@ -29,7 +29,8 @@ def test_a_node_that_warms_up_is_asked_only_when_it_is_needed(tmp_path, monkeypa
         assert bytes_from_others(first) > 0
         # The first rounds outlast the test.
         endless = "-Dtrixel.warmUpBytes=1 -Dtrixel.firstWarmUpRounds=1000000 -XX:TieredStopAtLevel=1"
-        options = f"{endless} {os.environ.get('JAVA_TOOL_OPTIONS', '')}"
+        # A hedge could take the colder node's tiles from it in the last job.
+        options = f"{endless} -Dtrixel.noHedgedScans=true {os.environ.get('JAVA_TOOL_OPTIONS', '')}"
         monkeypatch.setenv("JAVA_TOOL_OPTIONS", options)
         cluster.kill(*others)
         cluster.start(*others)
@@ -44,6 +45,5 @@ def test_a_node_that_warms_up_is_asked_only_when_it_is_needed(tmp_path, monkeypa
         assert Metrics(cluster, first).total("trixel_calls_total", method="Fetch") > fetches
 
         cluster.kill(first)
-        # In any one job, a hedge may take the colder node's tiles from it.
-        assert any(bytes_from_others(others[0]) > 0 for _ in range(8))
+        assert bytes_from_others(others[0]) > 0
         assert not cluster.times_logged("The warm-up failed")

@@ -40,6 +40,9 @@ final class TileScans {
     /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
     private static final long MIN_CELLS_A_MILLISECOND = 2_000;
 
+    /** The property is for tests of which holder is asked first, whose answer a hedge could replace. */
+    private static final boolean HEDGES = !Boolean.getBoolean("trixel.noHedgedScans");
+
     private final MergerResources node;
     private final MergeOrder order;
     private final JobPlan plan;
@@ -153,9 +156,12 @@ final class TileScans {
                     });
                 });
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
-        return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
-                .whenOvertaken(traffic::countOvertaken)
-                .hedgedBy(new StragglerDetector(lateAfter, order.share().isSmall(), node.cpu()::isOverloaded));
+        ScatterGather<Tile> scans = new ScatterGather<>(
+                        node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
+                .whenOvertaken(traffic::countOvertaken);
+        return HEDGES
+                ? scans.hedgedBy(new StragglerDetector(lateAfter, order.share().isSmall(), node.cpu()::isOverloaded))
+                : scans;
     }
 
     private static ScanRequest withCarries(ScanRequest template, List<Carry> carries, List<Tile> tiles) {
