@@ -25,3 +25,6 @@ Python's gRPC does not show the certificate that it accepted, so the name is rea
 **Cost.** Two more handshakes, in Python three, for a new connection, at most once in 3 s. A quarter of a second if a witness is frozen or far away, and a second if all are.
 
 **Tests.** `VettingDialerTest` and `faults/test_removed_node_and_clients.py`.
+
+**The remedy, tried.** With every member dead and the removed address left out of the list, a listener with that node's key heard no call. That held for the command and for Python, with a new client and with one that had listed the address before.
+With the address in the list, it heard the command's token. `cluster env` leaves the address out by itself.

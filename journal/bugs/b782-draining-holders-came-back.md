@@ -6,6 +6,6 @@
 
 **Cause.** The new holders gave the piece up. Only from format 8 on does a holder that returns list it as a hinted copy.
 
-**Fix.** In earlier formats repair waits for draining holders too. There, dead holders of such a piece leave only after `upgrade finalize` or `backup --release`.
+**Fix.** In earlier formats repair waits for draining holders too. There, dead holders of such a piece leave only after `backup --release`.
 
 **Test.** `LastSourcesTest`.
