@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.peer.CatalogTimeout;
+import org.trixel.catalog.peer.QuorumRounds;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
@@ -39,7 +40,9 @@ final class SimulatedCatalog extends LoggedCatalog {
     private final CatalogLog log;
     private final CatalogReplica replica;
     private final List<Runnable> listeners = new ArrayList<>();
+    private final QuorumRounds rounds;
     private boolean ready;
+    private boolean isLapseDue;
 
     SimulatedCatalog(Machine machine, Host host, CatalogLog log, KeyValueStore store, Federation federation) {
         super(host::start);
@@ -47,6 +50,7 @@ final class SimulatedCatalog extends LoggedCatalog {
         this.host = host;
         this.log = log;
         replica = new CatalogReplica(store, federation, 1, () -> listeners.forEach(Runnable::run));
+        rounds = new QuorumRounds(replica, (voter, seats) -> log.readTail(host, voter, seats));
         Semaphore news = log.join(host);
         host.start(() -> follow(news));
         host.start(this::registerUnlessRemoved);
@@ -85,9 +89,13 @@ final class SimulatedCatalog extends LoggedCatalog {
      */
     private void register() {
         if (view().federation().find(machine.member().name()).isEmpty()) {
-            members().join(machine.member(), 1, FOR_EVER);
+            members().join(machine.member(), machine.joinsWith(), List.of(), FOR_EVER);
         }
         while (!view().federation().hasLeft(machine.member())) {
+            if (isLapseDue) {
+                isLapseDue = false;
+                machine.countStart();
+            }
             Registration start = machine.registration();
             if (!replica.isRegistered(start)) {
                 write(Command.newBuilder().setRegister(start).build(), FOR_EVER);
@@ -98,7 +106,7 @@ final class SimulatedCatalog extends LoggedCatalog {
             }
             while (ready) {
                 InterruptibleWaits.sleep(POLL_INTERVAL);
-                ready = replica.isRegistered(start);
+                ready = !isLapseDue && replica.isRegistered(start);
             }
         }
     }
@@ -126,6 +134,16 @@ final class SimulatedCatalog extends LoggedCatalog {
         }
     }
 
+    /** Each node runs its own rounds. */
+    @Override
+    protected boolean catchUpByQuorum() {
+        long committed = log.view().version();
+        boolean hasCaughtUp = InterruptibleWaits.join(rounds.next()).isPresent();
+        host.world().check(!hasCaughtUp || view().version() >= committed, "A quorum read missed version %s", committed);
+        host.world().count(hasCaughtUp ? "quorum read" : "quorum read came to nothing");
+        return hasCaughtUp;
+    }
+
     @Override
     public CatalogReplica replica() {
         return replica;
@@ -133,7 +151,12 @@ final class SimulatedCatalog extends LoggedCatalog {
 
     @Override
     public boolean isReady() {
-        return ready;
+        return ready && !isLapseDue;
+    }
+
+    @Override
+    public void lapseReceipts() {
+        isLapseDue = true;
     }
 
     @Override
