@@ -40,7 +40,10 @@ final class TileScans {
     /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
     private static final long MIN_CELLS_A_MILLISECOND = 2_000;
 
-    /** The property is for tests of which holder is asked first, whose answer a hedge could replace. */
+    /**
+     * The property is for tests of which holder is asked first, whose answer a hedge could replace ({@code
+     * journal/decisions/changed-tests-since-a0abe263.md}).
+     */
     private static final boolean HEDGES = !Boolean.getBoolean("trixel.noHedgedScans");
 
     private final MergerResources node;
