@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCall;
 import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -63,6 +64,9 @@ final class TestNode implements AutoCloseable {
 
     /** Proposals get other ids here, so their writers hear no outcome, as if each had come just after its timeout. */
     final AtomicBoolean hidesOutcomes = new AtomicBoolean();
+
+    /** Calls of these methods fail, as if their callers could not reach this node. */
+    final Set<MethodDescriptor<?, ?>> refused = ConcurrentHashMap.newKeySet();
 
     final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
 
@@ -152,6 +156,10 @@ final class TestNode implements AutoCloseable {
 
     private <Q, R> ServerCall.Listener<Q> intercept(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        if (refused.contains(call.getMethodDescriptor())) {
+            call.close(Status.UNAVAILABLE, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
         if (call.getMethodDescriptor() == CatalogPeerGrpc.getDescribeMethod()) {
             timesAsked.incrementAndGet();
         }
