@@ -17,8 +17,6 @@ from harness.cluster import concurrently, eventually
 from harness.notebook_data import BASINS, LATITUDE, LONGITUDE, grid
 from harness.web import Metrics, request, status
 
-# A test counts the chunks that one day needs. Those of long tiles are cut in space.
-TILE_SIZE = "base"
 RAIN = {
     "from": "rain",
     "join": {"cloud": {"match": "cell", "within": "30m"}},
@@ -202,11 +200,17 @@ def test_python_gives_the_same_address(cluster, store, answer):
     xr.testing.assert_equal(xr.open_zarr(job.zarr_url, chunks=None).rate, job.result().rate)
 
 
-def test_only_the_chunks_that_are_read_are_fetched_and_each_once(cluster, tmp_path):
+@pytest.mark.parametrize(("tiles", "chunks"), [("base", (1, 2)), ("long", (4,))])
+def test_only_the_chunks_that_are_read_are_fetched_and_each_once(cluster, data, tmp_path, tiles, chunks):
+    """With long tiles, the result's 16 chunks are cut in space too, and a day lies in four."""
+
     def merges():
         return Metrics(cluster, cluster.names()[0]).total("trixel_calls_total", method="Merge")
 
-    (tmp_path / "job.json").write_text(json.dumps(RAIN | {"time": ["2015-01-01", "2015-03-01"]}))
+    data["rain"].to_netcdf(path := tmp_path / "rain.nc")
+    cluster.json("dataset", "create", name := f"rain_{tiles}", like=path, tiles=tiles)
+    cluster.json("ingest", name, path)
+    (tmp_path / "job.json").write_text(json.dumps(RAIN | {"time": ["2015-01-01", "2015-03-01"]}).replace("rain", name))
     job = cluster.json("run", tmp_path / "job.json", "-o", tmp_path / "result.nc")["job"]
     before = merges()
     headers = {"Authorization": "Bearer " + cluster.env()["TRIXEL_TOKEN"]}
@@ -215,7 +219,7 @@ def test_only_the_chunks_that_are_read_are_fetched_and_each_once(cluster, tmp_pa
     assert merges() == before
     days = concurrently(lambda _: served.isel(time=30).compute(), range(6), 6)
     xr.testing.assert_identical(days[0], xr.load_dataset(tmp_path / "result.nc").isel(time=30))
-    assert 1 <= merges() - before <= 2
+    assert merges() - before in chunks
 
 
 def test_only_absent_metadata_is_not_found(cluster, answer):
