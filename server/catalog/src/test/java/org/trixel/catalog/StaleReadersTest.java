@@ -29,7 +29,7 @@ class StaleReadersTest {
             String leader = nodes.leaderKnownTo("a1");
             String behind = nodes.allBut(leader).getFirst();
             await("it reads", nodes.catalog(behind)::syncByQuorum);
-            feedNoLearner(nodes, nodes.names());
+            each(nodes.names(), name -> nodes.node(name).refused.add(CatalogPeerGrpc.getFollowMethod()));
             try (var _ = new RatisHook(
                     RatisHook.APPENDING,
                     nodes.seat(behind),
@@ -75,10 +75,6 @@ class StaleReadersTest {
             }
             assertReadsOnly(learner, 0);
         }
-    }
-
-    private static void feedNoLearner(TestFederation nodes, List<String> names) {
-        names.forEach(name -> nodes.node(name).refused.add(CatalogPeerGrpc.getFollowMethod()));
     }
 
     private static void assertReadsOnly(RatisCatalog reader, long version) throws InterruptedException {
