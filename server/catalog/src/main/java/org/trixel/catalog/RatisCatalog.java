@@ -276,6 +276,11 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
+    public void lapseReceipts() {
+        membership.lapseReceipts();
+    }
+
+    @Override
     public String disk() {
         return node.identity().seat().disk();
     }

@@ -202,12 +202,18 @@ final class TestFederation implements AutoCloseable {
 
     TestNode start(String name, Federation believed) throws IOException {
         List<Member> later = believed.find(name).isPresent() ? List.of() : List.of(requireNonNull(joined.get(name)));
-        return start(name, new SeedMembers(believed, later, 1));
+        return start(name, new SeedMembers(believed, later, MemberSettings.DEFAULT));
     }
 
     /** With a configuration that lists the nodes that have joined. */
     TestNode startKnowingAll(String name) throws IOException {
-        return start(name, new SeedMembers(federation, List.copyOf(joined.values()), 1));
+        return start(name, new SeedMembers(federation, List.copyOf(joined.values()), MemberSettings.DEFAULT));
+    }
+
+    /** For a node that has been {@linkplain #add added}. */
+    TestNode startInRack(String name, String rack) throws IOException {
+        return start(
+                name, new SeedMembers(federation, List.copyOf(joined.values()), MemberSettings.DEFAULT.withRack(rack)));
     }
 
     private TestNode start(String name, SeedMembers seedMembers) throws IOException {
@@ -448,7 +454,7 @@ final class TestFederation implements AutoCloseable {
         each(List.copyOf(nodes.keySet()), this::stop);
     }
 
-    private static synchronized int freePorts(int count) {
+    static synchronized int freePorts(int count) {
         while (true) {
             if (nextPort + count > claimedUpTo) {
                 claimPorts();
