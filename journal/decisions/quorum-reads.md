@@ -85,7 +85,7 @@ and with all before it. Nothing has led away since. So in either case every comm
 
 The simulation also showed that a result with stripes needs its record, and so a leader. Such a job is now written first.
 
-Not tested: the guard against another history (Q13) on real restored voters, a recovery during reads, and a frozen relay. The simulation has no relays and no Raft.
+[An independent check](../measurements/check-of-quorum-reads.md) tried restored voters and recoveries. A frozen relay is not tested. The simulation has no relays and no Raft.
 
 ## 5. Measured
 
