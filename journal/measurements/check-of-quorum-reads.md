@@ -46,7 +46,7 @@ stopped at "field 170 of MemberRecord". It would have done so at every start. Th
 ## Long chunks
 
 A job's record has the length of its chunks, and a client that resumes an unrecorded run has a new record made. If the lengths differ, its finished chunks are misnumbered, with no error.
-A margin of eight times between a small job and one with long chunks does not rule that out, since compaction changes the estimate of one snapshot. A job whose text allows long chunks must be written first.
+A margin of eight times between a small job and one with long chunks does not rule that out, since compaction changes the estimate of one snapshot. A job whose text allows long chunks is therefore written first.
 This was found by reading, and not reproduced. So was a second point: Python's `open()` would have computed and kept eight times as much for one day.
 
 ## Changed tests
@@ -57,3 +57,5 @@ This was found by reading, and not reproduced. So was a second point: Python's `
 | `test_warm_up.py`, without hedges | Stricter than the one before. |
 | `test_disk_errors.py` and `test_hung_disks.py`, with `--json` | As strict: they take the path that they took. |
 | `test_failed_calls.py`, and the simulation's `Accounts` and `Users` | They only add checks. One more throw of the dice in `Users` shifts every schedule. |
+| The promise check's `expiry` | The limit was a fiftieth of the earlier bytes, which long tiles took below what must stay. It is now just what must stay. |
+| Its judge of P45, and `replaced-batch` | Cells may move within a site in a join of two tile sizes, as the manual says. Between sites, and for one size, it is as strict. The job that must fail now reads the dataset whose tile is lost. |
