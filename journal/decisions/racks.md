@@ -84,6 +84,13 @@ Nothing more was found by:
 Left as they are, from reading alone:
 
 - Healing prefers the dead node's rack for as long as one node there has room. If 29 of a rack's 30 nodes die at a site of two racks, the last one copies all their slots, while the other rack idles.
-- `member join --rack` cannot know whether an upgrade is finalized. If it is not, the catalog refuses the node at its start.
+  This stays, and is in the manual's limits. Capping that node's share would put both copies in one rack by design, and healing into the other rack first would copy those slots twice.
 
-Not run: `test_racks.py`, and any federation with nodes of 0.3.0.
+## A second check, and the first runs
+
+| fault | fix |
+|---|---|
+| The first check believed, from reading, that the catalog refuses a new node with a rack before `upgrade finalize`. It did not: a node writes its own join, past the gate in `RatisCatalog`. **Every node of the earlier release stopped at that entry, for good.** This was reproduced on processes. | `CommandWriter`, which every write passes, refuses a part that some node may not know. It first catches up, since a new node's replica still has the founding format. `UpgradeTest` fails without it. |
+| `healing --json` gained `repair_mbit: null`, since the commands' JSON writer reads no annotations. `test_racks.py` showed it at its first run. | The key is left out until a rate is set. |
+
+Dropping the rack from such a join was the other option. The node would then start, in no rack, and nobody would be told.

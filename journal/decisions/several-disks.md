@@ -85,4 +85,20 @@ Left as they are, from reading alone:
 - A call that the kernel cannot interrupt keeps the process, its ports and its locks. Replacing that disk then takes a reboot.
 - A page fault in a mapped copy holds up the JVM's next safepoint. So in the race that is named above, a hung disk stops the whole node.
 
-Not run: real disks or mounts, a running 0.3.0 on such a folder, and the end-to-end tests after these fixes.
+That stall stays, and is in the manual's limits. It needs a page to be evicted within 50 ms of the check, on a disk that hangs just then, and peers treat the node as a paused one.
+The cure is never to copy from a mapping of a listed disk. That would cost every scan a hand-off and a system call for each block, and was not timed.
+
+## A trial on real mounts
+
+Four node processes had three disks each, among them an ext4 loop device and a tmpfs. Each job gave the bits that release 0.3.0 had given.
+
+| what was done | what followed |
+|---|---|
+| `fsfreeze`, and then an ingest | The ingest took 10.6 s. The disk was `failed`, and its 617 kB were copied again. After the thaw it came back by itself. |
+| Another program filled the tmpfs | `full`, and an ingest went to the other disks. `ok` once there was room. |
+| `umount -l` | `failed`. The mount point stayed empty. |
+| A disk's folder was deleted, emptied, or replaced by a file | `failed`, each with its reason. |
+| One disk was destroyed on all four nodes at once, which is more than three copies survive | One piece was lost. Its job was refused, and `status --check` failed. |
+| A node of a cluster that 0.3.0 had written was given two disks | Its pieces moved onto them, 413 and 421 kB, and `dir` kept none. |
+
+Not run: spinning disks, and 0.3.0 on a folder that has had disks.

@@ -1,22 +1,17 @@
 # Real storage machines: where to start from
 
-**Several disks a node, racks and a repair rate that changes while running are built, but are not in the product.** The whole suite has not run on them.
-To bring them back, with their pages in the manual and the journal, run `git revert 724260e9`.
+[Several disks a node](several-disks.md), and [racks with a repair rate that changes while running](racks.md), are in the product. Racks and the rate are behind format 10. Disks need no gate, since the log has nothing of them.
 
-An independent check found three faults in each of the first two, and all six are fixed. The worst took a disk from before a wipe for an absent one, and so counted lost pieces.
+Independent checks found seven faults in them, and all are fixed. The worst two: a disk from before a wipe was taken for an absent one, so that lost pieces counted; and a new node's rack passed the gate, which stopped the earlier release's nodes.
 
-## Before they are merged
+## Open
 
-1. Compile with Maven. Only the changed files were compiled together.
-2. Run `growth/test_racks.py` and the two new rows of `test_unfinished_upgrade.py`, which have never run. Run the several-disks case of `test_failed_calls.py`, which has never finished.
-3. Run the whole suite. The new tests add about 330 processor seconds or more.
-4. Decide on two open faults. A rare race over a mapped page lets a hung disk stall its whole node. Healing overloads the last node of a rack.
-5. Racks and the rate are behind catalog format 9. Once a release has that format, a node of that release would not know them, so they need a gate of their own.
-
-Nothing was timed, and no real mount or folder of 0.3.0 was tried.
+- A rare race over a mapped page lets a hung disk stall its whole node. Healing fills the last nodes of a rack at a site of two. Both are in the manual's limits, and their pages say what a cure would cost.
+- No scan has been timed on several real disks.
+- A disk that is replaced again and again waits out its back-off, even when it is given `new-disk`.
 
 ## Not begun
 
-- Cheaper moving of bytes, for refills and loads.
+- Cheaper moving of bytes. [A warm refill of large pieces](../measurements/refill-cost.md) costs about the 6 processor seconds a GB that were asked for. Small pieces and loads are still to be measured.
 - Upkeep that costs only what changed.
 - One place that says where a piece belongs, and whether it is safe.
