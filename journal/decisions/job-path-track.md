@@ -43,7 +43,7 @@ Each row below is one run of one-processor nodes, with every job's cells counted
 | One chooser of sites | **Only begun.** `SiteChooser` is the one class that asks other sites for their load, and judges it. |
 | The phases `slow`, `light`, `frozen`, `restarted` and `leaderless` of `bench tail` | Merged. |
 | [Early work that survives other commits, and cheaper calls and tiles](cheap-calls.md) | Merged. A call wakes half as many threads. 0.2 ms a call and 0.1 ms a tile are not shown. |
-| [Quorum reads](quorum-reads.md) | **Not merged.** Commit `a49e5c329` makes them the default, and has the current page. On 3 x 2 nodes the p50 fell from 190 to 309 ms to 87 to 134, and the p99 without a leader from 3.2 s to 0.4 to 1.0. But only the Java client's `run` gains, and not the command or Python. No independent check has run, and one scenario of the simulation no longer reaches a job behind the horizon. |
+| [Quorum reads](quorum-reads.md) | Merged, from format 10, after an independent check. On 3 x 2 nodes the p50 fell from 190 to 309 ms to 87 to 134, and the p99 without a leader from 3.2 s to 0.4 to 1.0. `run --json` and Python's `compute` show an id, and still wait for a write. |
 | Lending of hot tiles | **Not merged.** Commit `256b59c3e` has it, with its page. It evens out counted work on 12 nodes, from 2.4 to 4.3 to 1.2 to 1.3, but showed no gain in processor time there, and lent nothing that we could see on 180. No independent check has run. Splitting by measured cost was only modelled, in `6c122d892`. |
 | All else | Not begun. |
 
@@ -82,8 +82,8 @@ The other choosers were read, and left. `OneSitePolicy` and `NearLimitPolicy` sa
 
 | step | files | done when |
 |---|---|---|
-| 1. Check the quorum reads independently. | `server/catalog`'s `peer` and `raft`, `JobAdmission` | `leaderless` gives 0.5 s on 3 x 8, and the fault tests of promise 2 pass. |
-| 2. Give them to the command and Python, which show a job's id with its answer. | both clients' reports | No promise has an exception. |
+| 1. Time the quorum reads on a quiet machine, and with 15 voters. Give the chaos runs jobs that show no id. | `QuorumReads`, `testing/chaos` | `leaderless` gives 0.5 s on 3 x 8, and a relay's rounds cost little. |
+| 2. Free `run --json` and `compute` of the leader, which takes [records that the voters keep](quorum-reads.md#2-the-decisions). | `JobWriteBatcher`, `JobPlanner.recordOf` | No promise has an exception. |
 | 3. Time a call and a tile on a quiet machine. Then try one lasting stream between two nodes, and a scanner that outlives its call. | `ScanService`, `NodeConnection` | 0.2 and 0.1 ms, and the tests of fairness pass unchanged. |
 | 4. One read for a whole cold piece, after [direct reads](direct-reads.md). | `ReadPlan` | Near the 0.15 s that the disk needs. |
 | 5. Find why the busiest of 180 nodes still has 4.2 times the median's work, and whether lending began at all. | `HotTiles` | `bench skew` gives 1.5. |

@@ -1,6 +1,6 @@
 # A small job's snapshot by a quorum read
 
-It is the default from catalog format 9, for the Java client's `run` and for the description of one dataset. Section 6 lists what a check should attack.
+It is the default from catalog format 10, for any small run that shows no id, and for the description of one dataset. Section 6 has what an independent check tried.
 
 A job is confirmed by an entry of the log. That takes the leader's tick, a commit across sites and the news back, and it stops while there is no leader.
 A prototype on 3 x 6 nodes, 40 to 120 ms apart, gave a p50 of 173 ms for that, 49 for the messages of a quorum read, and 14 with no wait, as with a lease.
@@ -42,9 +42,23 @@ One more was missing. `Catalog.sync` cannot simply become a quorum read, since `
 So the layout's frame says `is_unrecorded`, and the client keeps the submission, pinned to that snapshot (`RunSubmission`). It resumes with it, and `JobReport.job()` submits it again, which costs one call if the record has arrived.
 The first code had a switch, `TRIXEL_RECORD_LATER`, and an exception to promise 2. Both are gone.
 
-**Who gains is therefore narrow.** `trixel run` prints the id, and a Python result has it as a plain attribute. A read and then a write would be slower for them than the write alone, so they are written first (`runForId`).
-Python should gain in the description that fixes its snapshot, which was a second write; that was not timed. The benchmarks use the Java client, and name jobs by `nameInLogs`, so **their figures are not the command's or Python's.**
-To give those the rest, the id must leave the result, or the voters must keep records outside the log.
+**So a job gains if nobody needs its id with the answer.** A read and then a write would be slower than the write alone.
+
+| way to run a job | its snapshot | its id |
+|---|---|---|
+| The Java client's `run`, and so the benchmarks | A read | On demand, before the client is closed |
+| `trixel run` | A read | Printed only if the job was recorded first. `trixel jobs` lists it a moment later. |
+| Python's `download`, `.values`, `float()`, and the probes of a swath | A read | None is shown. |
+| `trixel run --json`; Python's `compute` and `open`; any `submit` or save | A write, as before | Always |
+| The description that fixes a Python job's snapshot, and `dataset show` | A read, where it was a second write | |
+
+**The benchmarks' figures are not those of `run --json` or `compute`**, which still wait for an election. Three ways to free those were weighed, and none was built.
+
+| way | why not |
+|---|---|
+| Take the answer, and wait for the record before the id is shown. | The caller returns no sooner than the write. Only the client's own work would overlap it, for one more call, and a drop could fail a job whose file is written. |
+| Show the id at once, and let a thread of the client see to the record. | If the client and its node both die, an id was shown that cannot be fetched. A string in `attrs` cannot wait when it is read. |
+| The voters keep records outside the log. | It takes a second round, a second durable store, and a rule for a record that the log later refuses. |
 
 What the second reading changed:
 
@@ -63,7 +77,7 @@ but drops, rights and seats would have to count for every dataset, and a mistake
 
 ## 3. The protocol
 
-1. A job's node asks one voter of its site (`QuorumReads`), which joins it to a round that has not been sent. Rounds are 20 ms apart at least, so that voter makes at most 700 calls a second.
+1. A job's node asks one voter of its site, and the leader last (`QuorumReads`). That voter joins it to a round that has not been sent. Rounds are 20 ms apart at least, so it makes at most 700 calls a second.
 2. The round (`QuorumRounds`) sends every voter the seats that its replica has. A voter answers only if its disk is proven, and **the latest configuration in its log is just those seats, and not joint**.
 3. It gives the term and index of its last entry that is not a job's record, committed or not (`LogTails`). It adds its last index, and its history at its last applied change.
 4. An answer is *settled* once the replica has applied that index or a later term, and has the same history. The round needs a majority of those, one of which must reach as far as the replica did at the start.
@@ -82,10 +96,15 @@ and with all before it. Nothing has led away since. So in either case every comm
 | `QuorumReadsTest`, `SeatChangesTest.noQuorumReadSucceedsHalfWay`: real voters | None was planted. |
 | Every schedule of the simulation: no read misses a version, and an id that is shown has its record, at the snapshot that was read | An id is shown without a second submission. |
 | The simulation's `LateRecords`, which runs the real rounds over logs that are always whole | A job joins a round that was already sent: one of three scripted schedules. A client resumes without its snapshot: a wrong answer in both that were tried. |
+| `python/test_late_records.py`: which calls are answered early, a download that resumes without a record or under a taken id, and the ids that the command shows | None was planted. |
 
 The simulation also showed that a result with stripes needs its record, and so a leader. Such a job is now written first.
 
-Not tested: the guard against another history (Q13) on real restored voters, a recovery during reads, and a frozen relay. The simulation has no relays and no Raft.
+The simulation has no relays and no Raft. The end-to-end fault tests and the chaos runs nearly all use `--json`, and so the written path.
+Two that did not now do, so that they still need a write: one expected a run to fail while no disk could be written, and failed because it no longer does. The other hangs the leader's disk.
+
+With this change, none of the 24 schedules of `Accounts` reached "job behind the horizon". That was left to chance, and the schedules had shifted.
+Each now waits until the horizon has passed every superseded tag, and runs a job there too. Its seeds and checks are the same.
 
 ## 5. Measured
 
@@ -106,6 +125,17 @@ One run each of `bench tail --nodes-per-site 2 --round-trip-ms 40,80,120 --phase
 and 0.30 and 2.84 before and 0.20 and 0.68 after in `leaderless`. That is too few and too noisy to show the first row's gain, or to rule out a loss.
 What the rounds cost a relay with 15 voters, up to 700 calls a second, has not been measured. Nor has the second check of the job's text.
 
+The same phases were run again when this was merged, in turn with `2dd909028`, twice each and with 28 jobs a phase, so the p99 is the worst job. The machine's load was 145 to 470. No job failed, and every check agreed.
+The further options were `--cores 4 --processors 1 --days 2 --resolution 0.5 --swath-days 1 --swath-km 50 --warm-up 20s --settle 3s --duration 20s`.
+
+| p50; worst, s | written first | by a quorum read |
+|---|---|---|
+| `light` | 0.19; 0.89 and 0.38; 1.55 | 0.21; 1.92 and 0.20; 0.97 |
+| `leaderless` | 0.34; 2.23 and 0.44; 5.88 | 0.28; 0.88 and 0.24; 0.87 |
+
+`light` again shows nothing either way. In `leaderless` the slowest write of the log also took 2.05 and 5.76 s before, but 0.77 and 0.53 after, so the elections differed, and **these runs do not prove the gain.**
+Asking the leader last was not timed by itself, nor were the command and Python. The leader still writes every record, so a saturated one no longer holds small jobs up, but has no less to do.
+
 ### The first code
 
 Three sites of one node, 40, 80 and 120 ms apart, on a busy machine, took 20 tiny jobs a second for 8 s. The two ways took turns on the same young nodes. No job failed, and their values were not compared.
@@ -118,7 +148,9 @@ Three sites of one node, 40, 80 and 120 ms apart, on a busy machine, took 20 tin
 
 The last row killed another node in each run, and the written one came just after a restart, so it overstates the gain: earlier runs had about 2 s there. Fifteen voters, and a relay for a large site, have not been timed.
 
-## 6. What a check should attack
+## 6. The independent check
+
+It was given these claims.
 
 1. `Catalog.syncByQuorum` returns true only if the replica has every entry but `Confirm` that was committed before the call: through changes of seats, restored and empty disks, recoveries and a relay that lags. Descriptions and restricted deliveries rely on it too.
 2. A `Confirm` entry changes nothing that decides a new job's answer or rights. It moves the log's clock, and forgets old jobs.
@@ -126,8 +158,16 @@ The last row killed another node in each run, and the written one came just afte
 4. One download never mixes two snapshots, though one id may be worked on at two. No node keys anything but byte counts by an id alone.
 5. An unpinned job is right or fails clearly, beside a drop that purges, a compaction, or a retention that is shortened just then.
 6. A cancellation is never escaped by a second id.
-7. Below format 9 no node is asked for a tail, and a client that does not set `may_record_later` is answered only after its record.
+7. Below format 10 no node is asked for a tail, and a client that does not set `may_record_later` is answered only after its record.
 8. A node that reaches no majority begins no job. Its late records hold 8 threads and 256 places at most, after which jobs are written first.
 
-**Open:** `revocationsCancellationsAndTagsHoldUnderFaults` fails with this change. No schedule breaks a promise, but none of the 24 reaches "job behind the horizon" any more. That event is left to chance, and the schedules have
-shifted. `Accounts` should end with a job at a tag that the horizon has passed. Its seeds and its check were left as they are.
+It upheld the argument, and found no wrong answer.
+
+| trial | result |
+|---|---|
+| Real voters under random lag, restarts, wipes, restores, drains, joins and 22 recoveries | 50,000 reads, none stale |
+| Three processes under partitions, kills, freezes and wipes | 5,528 early answers, none stale or wrong |
+| Jobs and descriptions just after a grant was revoked | All 36 refused |
+| Six drops that purge | 1,010 early answers, all right |
+
+Claim 7 was only read. The check also saw a trap: a run that resumes without a record gets a new one, and must number its chunks as before. So nothing but the text, the snapshot and the datasets may decide a small job's chunks.
