@@ -14,8 +14,8 @@ FIRST_SCRUB = 60  # seconds from a node's start to the end of its first scrub, w
 
 def _holders_by_site(faults, recorder):
     """One tile's holders: two at each site."""
-    tile = recorder.command("map", "--at=25,-80", "--time", data.iso(3 * data.DAY))["reply"]["tiles"][0]
-    return [[name for name in faults.of(site) if name in tile["holders"]] for site in faults.sites()]
+    holders = recorder.holders(recorder.sizes["a"], 3 * data.DAY)
+    return [[name for name in faults.of(site) if name in holders] for site in faults.sites()]
 
 
 @scenario

@@ -69,7 +69,7 @@ def job_texts(faults, recorder, clients):
         if record["exit"] == 0:
             print(f"    accepted: {text!r}", flush=True)
 
-    start, compute = "from: a\ntime: [2020-01-01, 2020-01-03]\n", "compute:\n  n: count(a.v)\n"
+    start, compute = "from: a\ntime: [2020-06-13, 2020-06-15]\n", "compute:\n  n: count(a.v)\n"
     lines = [
         "where: ! a.v > 1",
         "where: !a.v",

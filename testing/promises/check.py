@@ -20,11 +20,11 @@ import restores  # noqa: F401
 import rights  # noqa: F401
 import second_events  # noqa: F401
 import upkeep  # noqa: F401
-from data import DATASETS
+from data import DATASETS, LAYOUTS
 from doctor import doctor
 from faults import RECOVERY, Faults
 from judge import Judge
-from lab import Lab, SetupFailed
+from lab import Lab, SetupFailed, python_client
 from recorder import Clients, Recorder, in_parallel
 from scenarios import SCENARIOS, USUAL_SHAPE
 
@@ -32,8 +32,9 @@ from scenarios import SCENARIOS, USUAL_SHAPE
 def play(lab, folder, options, waiting):
     """Takes scenarios from `waiting`, for as long as they can share this federation, and then audits it."""
     shape = SCENARIOS[waiting[0][0]].shape
+    python_client()  # before any thread needs it
     lab.up(*(shape or USUAL_SHAPE), "--processors", 2)
-    recorder = Recorder(lab, folder / "history.jsonl")
+    recorder = Recorder(lab, folder / "history.jsonl", LAYOUTS[options.seed % len(LAYOUTS)])
     made = in_parallel(recorder.create, DATASETS)
     made += in_parallel(lambda name: recorder.ingest(name, list(range(DATASETS[name].units))), DATASETS)
     if any(command["exit"] != 0 for command in made):

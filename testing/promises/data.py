@@ -14,7 +14,7 @@ import netCDF4
 import numpy as np
 import xarray
 
-START = datetime(2020, 1, 1)
+START = datetime(2020, 6, 13)  # tiles of all three sizes end six days later
 HOUR, DAY = 3600, 86400
 DAYS = 12  # several time buckets
 TAG = 2048  # value // TAG is the write's tag
@@ -29,6 +29,15 @@ DATASETS = {
     "m": Dataset("timeless", 1, 10, 0, ["--timeless"]),
     "p": Dataset("grid", 24, 10, 0, []),  # only scenarios write to it
 }
+
+# The sizes of the grids' tiles, of which a seed picks one row. The swath and the timeless grid have base tiles.
+SIZES = ("base", "long", "longest")
+LAYOUTS = [
+    dict(a="long", b="long", p="longest"),
+    dict(a="long", b="longest", p="base"),
+    dict(a="longest", b="base", p="long"),
+    dict(a="base", b="long", p="longest"),
+]
 
 # Units of the same `shape` have the same positions.
 Cells = namedtuple("Cells", "shape lat lon time value dropped")
@@ -98,9 +107,13 @@ def fingerprint_of_cells(units: list[Cells]) -> str:
 
 def exported_cells(path: Path) -> Cells:
     with NETCDF, xarray.open_dataset(path) as file:
-        value = file["v"].load()
-        lat, lon = (np.rint(file[axis].broadcast_like(value).values.ravel() * 1e6) for axis in ("lat", "lon"))
-        dates = file["time"].broadcast_like(value).values.ravel() if "time" in file else np.datetime64(START)
+        return cells_of(file)
+
+
+def cells_of(dataset: xarray.Dataset) -> Cells:
+    value = dataset["v"].load()
+    lat, lon = (np.rint(dataset[axis].broadcast_like(value).values.ravel() * 1e6) for axis in ("lat", "lon"))
+    dates = dataset["time"].broadcast_like(value).values.ravel() if "time" in dataset else np.datetime64(START)
     seconds = (dates - np.datetime64(START)) / np.timedelta64(1, "s") + np.zeros(lat.size)
     return Cells(None, lat, lon, seconds, value.values.ravel(), 0)
 

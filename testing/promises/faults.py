@@ -115,6 +115,12 @@ class Faults:
         with self.mending("frozen", names), self._harming("dead", what, names):
             self.lab.kill(*names)
 
+    def stop(self, *names: str) -> None:
+        with self._harming("dead", "stop", names):
+            if not self.lab.stop(*names):
+                self.recorder.measure("P62", f"times that {' '.join(names)} did not stop within a minute", 1, 0)
+                self.lab.kill(*names)
+
     def wipe(self, *names):
         self.kill(*names, what="wipe")
         self.lab.wipe(*names)

@@ -10,8 +10,8 @@ import netCDF4
 import numpy as np
 
 import data
-from lab import SetupFailed
-from large_results import python_client, take_values
+from lab import SetupFailed, exit_status_of, python_client
+from large_results import take_values
 from recorder import Recorder
 
 
@@ -164,9 +164,7 @@ class Reader:
             status, reply = 0, {"snapshot": int(result.attrs["snapshot"])}
             self.got(result["r"].values, question, "Python", reply["snapshot"], snapshot, began)
         except self.trixel.Error as error:
-            status = (
-                2 if isinstance(error, self.trixel.Refused) else 3 if isinstance(error, self.trixel.Unavailable) else 1
-            )
+            status = exit_status_of(error)
             reply = {"error": {"code": error.code, "message": error.message}}
         sent = dict(op="python", arguments=["python", "submit" if submit else "compute"], via=via, timeout=60)
         ending = dict(began=began, ended=self.recorder.now(), exit=status, reply=reply, stderr="")

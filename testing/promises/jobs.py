@@ -84,7 +84,8 @@ KINDS = {f"census-{name}": _census(name) for name in DATASETS} | {
     ),
     "maps": dict(driver="a", degrees=6, time="day", of=[("mean", "a")]),
 }
-ONLY_IN_SCENARIOS = ("census-p", "maps")
+KINDS["window-p"] = KINDS["window"] | dict(driver="p", join=KINDS["window"]["join"] | dict(dataset="p"))
+ONLY_IN_SCENARIOS = ("census-p", "window-p")
 
 
 def job(kind, days=(0, data.DAYS), exchange=None):

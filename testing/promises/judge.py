@@ -107,6 +107,8 @@ class Judge:
         self.writes = [c for c in self.commands if c["op"] in ("ingest", "delete") and "dataset" in c]
         self.acknowledged = [w for w in self.writes if w["exit"] == 0]
         self.answers = [c for c in self.done if c["op"] in ("run", "result") and "job" in c]
+        created = (c["arguments"] for c in self.commands if c["arguments"][:2] == ["dataset", "create"])
+        self.sizes = {words[2]: words[words.index("--tiles") + 1] for words in created if "--tiles" in words}
         self.violations, self.totals = [], Counter()
         # Each version that a client was told, and when.
         self.told = sorted((c["ended"], version_told(c)) for c in self.done)
@@ -291,8 +293,11 @@ class Judge:
             cross, within = reply["bytes"]["cross_site"], reply["bytes"]["within_site"]
             if cross["raw"]:
                 self.broken("P43", read, f"{cross['raw']} raw bytes crossed sites")
-            if jobs.KINDS[job["kind"]].get("stored") and cross["halo"] + within["halo"] + within["raw"]:
-                self.broken("P45", read, f"a join within its halo moved cells: {reply['bytes']}")
+            kind = jobs.KINDS[job["kind"]]
+            if kind.get("stored"):
+                alike = self.sizes.get(kind["driver"], "base") == self.sizes.get(kind["join"]["dataset"], "base")
+                if cross["halo"] or alike and within["halo"] + within["raw"]:
+                    self.broken("P45", read, f"a join within its halo moved cells: {reply['bytes']}")
 
     def is_stale(self, read: dict, snapshot: int) -> bool:
         return snapshot != read["asked"] if read["asked"] else snapshot < self.told_before(read)

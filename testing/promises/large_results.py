@@ -1,23 +1,18 @@
 """Scenarios in which nodes fail while a result of 100 MB is computed and sent."""
 
-import importlib
 import json
-import os
 import shutil
-import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
-from functools import cache
 from pathlib import Path
-from types import ModuleType
 
 import netCDF4
 import numpy as np
 import zarr
 
 import data
-from lab import TRIXEL, SetupFailed, system, wait_for
+from lab import SetupFailed, python_client, wait_for
 from scenarios import meanwhile, scenario
 
 DAYS = 48
@@ -133,16 +128,6 @@ def large_stages(faults, recorder, clients):
         "compute": {"r": "sum(copy.v - total.v)"},
     }
     fetch_under_faults(faults, recorder, job, values - values.sum(axis=0), "P80")
-
-
-@cache
-def python_client() -> ModuleType:
-    """The checkout's own. Without that setting, gRPC's fork handlers would run for every command."""
-    folder = Path(TRIXEL).parent / "clients" / "python"
-    os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
-    system(sys.executable, folder / "hatch_build.py")
-    sys.path.insert(0, str(folder / "src"))
-    return importlib.import_module("trixel")
 
 
 @scenario

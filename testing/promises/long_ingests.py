@@ -13,6 +13,7 @@ from scenarios import add_node, meanwhile, remove_node, scenario_on
 from second_events import recover_if_needed, settle
 
 DAYS = 120
+SIZE = "long"  # of its tiles
 
 
 def with_links_of(mbit):
@@ -27,7 +28,7 @@ class LongIngest:
         values = np.random.default_rng(0).integers(2**24, size=(DAYS, 360, 720), dtype="i4")
         self.sums = values.sum(axis=(1, 2), dtype="i8").tolist()
         data.write_daily_grid(self.path, values)
-        if recorder.command("dataset", "create", "long", "--like", self.path)["exit"] != 0:
+        if recorder.command("dataset", "create", "long", "--like", self.path, "--tiles", SIZE)["exit"] != 0:
             raise SetupFailed("the dataset was not created")
 
     def _stored(self):
@@ -64,7 +65,7 @@ def long_ingest_loses_holders(faults, recorder, clients):
     """Two holders of a tile lose all of a long ingest, a third of the way in, and stay down. Once it is acknowledged,
     a covered loss takes the tile's four other holders."""
     site, other, home = faults.sites()
-    holders = recorder.command("map", "--at=25,-80", "--time", data.iso(0))["reply"]["tiles"][0]["holders"]
+    holders = recorder.holders(SIZE)
     first, two = ([name for name in holders if name in faults.of(where)] for where in (other, home))
     long = LongIngest(recorder)
     # The first two go back to these disks, so that earlier writes, which owe them a copy, are not lost with them.
@@ -89,11 +90,11 @@ def long_ingest_outlives_map(faults, recorder, clients):
     """After a long ingest has stored its first days, their tiles are split, a holder is drained and removed, and
     another restarts. A covered loss follows the acknowledgement."""
     site, other, home = faults.sites()
-    holders = recorder.command("map", "--at=25,-80", "--time", data.iso(0))["reply"]["tiles"][0]["holders"]
+    holders = recorder.holders(SIZE)
     old, restarted = (next(name for name in holders if name in faults.of(where)) for where in (other, site))
     ingest = (long := LongIngest(recorder)).begin(faults.of(home))
     add_node(faults, other)
-    splitting = meanwhile(recorder.command, "split", "--at=25,-80", "--time", data.iso(0), "--levels", 1)
+    splitting = meanwhile(recorder.command, "split", "--at=25,-80", "--time", data.iso(0), "--tiles", SIZE)
     faults.kill(restarted)
     faults.start(restarted)
     remove_node(faults, recorder, old)

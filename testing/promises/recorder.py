@@ -23,6 +23,7 @@ import jobs
 import web
 from data import DATASETS
 from judge import after_undoing, versions_around
+from lab import exit_status_of, python_client
 
 TIMEOUT = 60  # the commands' default
 GRACE = 120  # a command that runs this much longer than its timeout is killed, and counts as hung
@@ -39,8 +40,8 @@ def in_parallel(function, items, threads=5):
 class Recorder:
     """Each command takes `via` (the nodes that its client knows), `timeout`, and `expect` (see judge.py)."""
 
-    def __init__(self, lab, path):
-        self.lab, self.file = lab, path.open("w")
+    def __init__(self, lab, path, sizes):
+        self.lab, self.file, self.sizes = lab, path.open("w"), sizes
         self.tokens = lab.environment()
         self.operator = {"TRIXEL_OPERATOR_TOKEN": self.tokens["TRIXEL_OPERATOR_TOKEN"]}
         self.history, self.lock, self.numbers = [], threading.Lock(), itertools.count(1)
@@ -112,7 +113,19 @@ class Recorder:
         folder = self.lab.dir / f"like-{name}"
         shutil.rmtree(folder, ignore_errors=True)
         sample = data.write_files(folder, name, [0], 0)[0]
-        return self.command("dataset", "create", name, "--like", sample, *DATASETS[name].options)
+        size = ["--tiles", self.sizes[name]] if name in self.sizes else []
+        return self.command("dataset", "create", name, "--like", sample, *DATASETS[name].options, *size)
+
+    def holders(self, size: str, seconds: int = 0) -> list[str]:
+        """Of one tile of that size, at that time."""
+        tiles = self.command("map", "--at=25,-80", "--time", data.iso(seconds), "--tiles", size)["reply"]["tiles"]
+        return tiles[0]["holders"]
+
+    def split_each_size(self, trixel: int, base: tuple = ("--levels", 1), **how) -> None:
+        """Splits the datasets' tiles in a trixel of level 0. Only `base` tiles can be split in time."""
+        where = ["split", "--trixel", trixel, "--time", data.iso(0), data.iso(data.DAYS * data.DAY)]
+        ways = [("--tiles", size, *(base if size == "base" else ("--levels", 1))) for size in data.SIZES]
+        in_parallel(lambda way: self.command(*where, *way, **how), ways)
 
     def ingest(self, name, units, spoil=None, **how):
         tag = next(self.numbers)
@@ -195,6 +208,22 @@ class Recorder:
         cells = data.fingerprint_of_cells([data.exported_cells(path) for path in files])
         self.note(**record, dataset=name, asked=snapshot, files=len(files), cells=cells)
         shutil.rmtree(folder, ignore_errors=True)
+
+    def cells(self, name: str, snapshot: int | None, via: list[str]) -> None:
+        """Fetches a dataset's cells in Python. It is recorded as an export, and so judged like one."""
+        trixel, nodes, began = python_client(), self.lab.nodes(), self.now()
+        urls, found = ",".join(nodes[node]["url"] for node in via), []
+        try:
+            with trixel.connect(urls, self.tokens["TRIXEL_TOKEN"]) as store:
+                dataset = (store.at(snapshot) if snapshot else store).cells(name)
+                found = [data.cells_of(dataset.load())]
+            status, reply = 0, {"snapshot": int(str(dataset.encoding["snapshot"]).partition("@")[0])}
+        except trixel.Error as error:
+            status, reply = exit_status_of(error), {"error": {"code": error.code, "message": error.message}}
+        sent = dict(op="export", arguments=["python", "cells", name], via=via, timeout=TIMEOUT, killed=False)
+        ending = dict(began=began, ended=self.now(), exit=status, reply=reply, stderr="", files=0)
+        read = dict(dataset=name, asked=snapshot, cells=data.fingerprint_of_cells(found))
+        self.note(type=self.kind, expect=None, **sent, **ending, **read)
 
     def result_over_http(self, submitted: dict, node: str | None) -> None:
         entries = list(json.loads(jobs.text(submitted["job"]))["compute"])
@@ -303,7 +332,7 @@ def _read_result(path):
 
 class Clients:
     """Clients that write, read and ask for `status` without a pause. They know of no faults.
-    One more exports datasets, and reads results over HTTP."""
+    One more exports datasets, fetches their cells in Python, and reads results over HTTP."""
 
     def __init__(self, recorder, seed, count):
         self.recorder, self.working, self.stopped = recorder, threading.Event(), False
@@ -345,12 +374,13 @@ class Clients:
 
     def _one_download(self, number: int, draw: random.Random) -> None:
         recorder, names = self.recorder, sorted(self.recorder.lab.nodes())
-        if recorder.submitted and draw.random() < 0.85:
+        if recorder.submitted and draw.random() < 0.6:
             job = draw.choice(recorder.submitted[-draw.choice([1, 1000]) :])
             recorder.result_over_http(job, draw.choice(names) if draw.random() < 0.8 else None)
         else:
             snapshot = draw.choice(recorder.versions) if draw.random() < 0.25 else None
-            recorder.export(draw.choice(LOADED), snapshot, via=draw.sample(names, len(names)))
+            fetch = draw.choice([recorder.export, recorder.cells])
+            fetch(draw.choice(LOADED), snapshot, via=draw.sample(names, len(names)))
 
     def _one_command(self, number, draw):
         recorder, nodes = self.recorder, self.recorder.lab.nodes()

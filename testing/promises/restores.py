@@ -22,7 +22,7 @@ from strikes import each_harm, repeating
 def healing(faults: Faults, recorder: Recorder, clients: Clients) -> None:
     """A tile's two holders at one site are lost in turn, and made up for. A covered loss then takes its other four."""
     home, lost, third = faults.sites()
-    holders = recorder.command("map", "--at=25,-80", "--time", data.iso(0))["reply"]["tiles"][0]["holders"]
+    holders = recorder.holders(recorder.sizes["a"])
 
     def made_up_for(name: str) -> bool:
         rows = faults.status().get("nodes", [])
@@ -73,7 +73,7 @@ def catalog_backup(faults: Faults, recorder: Recorder, clients: Clients) -> None
         recorder.drop("p")
         recorder.command("compaction", "--quiet", "0s", "--many", 5)
         recorder.command("retention", "--keep-versions", "1s", "--keep-jobs", "1s")
-        recorder.command("split", "--trixel", 9, "--time", data.iso(0), data.iso(data.DAYS * data.DAY), "--levels", 1)
+        recorder.split_each_size(9)
         if not wait_for(
             lambda: recorder.command("retention")["reply"]["oldest_version"] > lost["reply"]["snapshot"], 90
         ):

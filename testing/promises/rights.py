@@ -1,8 +1,9 @@
 """A scenario in which rights are taken away while nodes fail, and disks come back that still hold them."""
 
-import functools
 import json
+import pickle
 from collections import Counter
+from collections.abc import Callable
 from time import sleep
 
 import numpy as np
@@ -10,15 +11,13 @@ import numpy as np
 import web
 from faults import Faults
 from fields import Field, centres
-from lab import SetupFailed
-from large_results import python_client
+from lab import SetupFailed, python_client
 from recorder import Clients, Recorder, in_parallel
 from scenarios import meanwhile, scenario
 from strikes import each_harm, repeating
 
 IN_FORCE = 5  # seconds until every node that is in touch with the catalog refuses
 WAYS = ("user revoke", "user renew", "dataset revoke", "dataset restrict", "dataset transfer")
-_client = functools.cache(python_client)
 
 
 def _operator(recorder: Recorder, *arguments: object, **how) -> dict:
@@ -55,6 +54,9 @@ class Guest:
         self.staged = self.text.with_suffix(".staged.json")
         self.staged.write_text(json.dumps({"with": {"sums": job}, "from": "sums", "compute": {"r": "max(sums.r)"}}))
         self.job = self.send("submit", self.text, via=via, expect="goes on P93")["reply"]
+        urls = ",".join(recorder.lab.nodes()[node]["url"] for node in via)
+        with python_client().connect(urls, self.token, timeout="20s") as store:
+            self.opened_cells = pickle.dumps(store.cells(dataset))  # as a worker of Dask would hold them
         self.targets = {
             "user revoke": [self.name],
             "user renew": [self.name, "--new-token"],
@@ -104,14 +106,24 @@ class Guest:
             each.result()
 
     def read_otherwise(self, node: str) -> list[int]:
-        """As GeoTIFF, as the console does, and from Python. Gives each outcome as an HTTP status."""
-        statuses, trixel = web.statuses_beside_zarr(self.recorder, self.job, node, "r", self.token), _client()
-        try:
-            with trixel.connect(self.recorder.lab.nodes()[node]["url"], self.token, timeout="8s") as store:
-                store.job(self.job["job"]).result()
-        except trixel.Error as error:
-            return [*statuses, web.status_of(error.code)]
-        return [*statuses, 200]
+        """As GeoTIFF, as the console does, and from Python, also as cells. Gives HTTP statuses."""
+        statuses, trixel = web.statuses_beside_zarr(self.recorder, self.job, node, "r", self.token), python_client()
+        url = self.recorder.lab.nodes()[node]["url"]
+
+        def status_after(read: Callable[[object], object]) -> int:
+            try:
+                with trixel.connect(url, self.token, timeout="8s") as store:
+                    read(store)
+            except trixel.Error as error:
+                return web.status_of(error.code)
+            return 200
+
+        roads = [
+            lambda store: store.job(self.job["job"]).result(),
+            lambda store: store.cells(self.field.name).load(),
+            lambda _: pickle.loads(self.opened_cells).load(),
+        ]
+        return statuses + in_parallel(status_after, roads)
 
     def warm_up(self, node: str) -> None:
         """Shows that the roads are open, and fills their caches."""

@@ -70,9 +70,9 @@ def replaced_batch(faults, recorder, clients):
     """Every holder of a tile is out. Half of a batch is ingested again, and a job needs only that half."""
     with clients.paused(), faults.beyond_the_promise():
         recorder.ingest("p", list(range(4, 12)))  # one bucket
-        tile = recorder.command("map", "--at=25,-80", "--time", data.iso(3 * data.DAY))["reply"]["tiles"][0]
+        holders = recorder.holders(recorder.sizes["p"], 3 * data.DAY)
         faults.whole_within(60)
-        faults.kill(*tile["holders"])
+        faults.kill(*holders)
         if recorder.ingest("p", list(range(4, 8)))["exit"] != 0:
             raise SetupFailed("the steps could not be ingested again")
         in_parallel(
@@ -80,7 +80,8 @@ def replaced_batch(faults, recorder, clients):
             [
                 ("census-p", (2, 4), "goes on P4"),
                 ("census-p", (4, 6), "no replica"),
-                ("window", (2, 6), "no replica"),
+                ("window-p", (2, 6), "no replica"),
+                ("window", (2, 6), "in time"),
                 ("quantile", (0, data.DAYS), "in time"),
             ],
         )
@@ -181,7 +182,7 @@ def result_at_lost_site(faults, recorder, clients):
     """A site loses both holders of a tile, and the rest of it is cut off. A client that prefers it fetches a result."""
     home, *others = faults.sites()
     submitted = recorder.submit(jobs.job("census-a"), via=faults.of(*others))
-    holders = recorder.command("map", "--at=25,-80", "--time", data.iso(0))["reply"]["tiles"][0]["holders"]
+    holders = recorder.holders(recorder.sizes["a"])
     faults.whole_within(60)
     faults.kill(*(name for name in holders if name in faults.of(home)))
     faults.cut_off(home)
@@ -311,11 +312,10 @@ def during_split(faults, recorder, clients):
     """While many tiles are being split, two nodes freeze, and then the leader's site is wiped."""
     site, two = faults.site_and_two(faults.leader())
     begun = faults.watch_logs("Splitting Tile")
-    split = ["split", "--trixel", faults.draw.randrange(8, 16), "--time", data.iso(0), data.iso(data.DAYS * data.DAY)]
     splitting = meanwhile(
-        recorder.command,
-        *split,
-        *faults.draw.choice([["--levels", 1], ["--parts", 2]]),
+        recorder.split_each_size,
+        faults.draw.randrange(8, 16),
+        faults.draw.choice([("--levels", 1), ("--parts", 2)]),
         via=[name for name in faults.lab.nodes() if name not in site + two],
     )
     begun(30)
@@ -447,6 +447,26 @@ def rolling_restart(faults, recorder, clients):
 
 
 @scenario
+def orderly_stops(faults, recorder, clients):
+    """The leader is told to stop just after an acknowledgement, and so hands over: alone, with its site and two more
+    nodes, which are then wiped, and while two of its neighbours are frozen."""
+    for company in ("none", "covered loss", "frozen", "none"):
+        leader = faults.leader()
+        site, two = faults.site_and_two(leader)
+        if company == "frozen":
+            faults.freeze(*faults.draw.sample([name for name in site if name != leader], 2))
+        faults.after_acknowledgement()
+        if company == "covered loss":
+            faults.stop(*site, *two)
+            faults.wipe(*site, *two)
+        else:
+            faults.stop(leader)
+        faults.let_work(2, 4)
+        if not faults.recover():
+            return
+
+
+@scenario
 def rolled_back_voters(faults, recorder, clients):
     """Seven voters, the leader among them, go back to old disks at once, and are asked as they start."""
     site, two = faults.site_and_two(faults.leader())
@@ -473,6 +493,8 @@ def _at_random(faults, recorder, seconds, losing, stopping):
                 day,
                 "--levels",
                 1,
+                "--tiles",
+                splits.choice(data.SIZES),
                 timeout=20,
             )
 

@@ -50,7 +50,7 @@ def _outlive_their_versions(faults, recorder, site, two):
     recorder.measure("P49", "seconds by which a version expired early", KEPT - (recorder.now() - superseded), 0)
     recorder.measure("P40", "times that a version did not expire", int(not expired), 0)
     starting.result()
-    recorder.command("split", "--trixel", 9, "--time", data.iso(0), data.iso(data.DAYS * data.DAY), "--levels", 1)
+    recorder.split_each_size(9)
     faults.whole_within(120)
     rest = [name for name in faults.lab.nodes() if name not in site]
     other, more = faults.site_and_two(faults.draw.choice(rest))
