@@ -63,6 +63,27 @@ def parallel_fetches(faults: Faults, recorder: Recorder, clients: Clients) -> No
 
 
 @scenario
+def combined_maps(faults: Faults, recorder: Recorder, clients: Clients) -> None:
+    """A long job with a small result is shared among all sites' combiners, under each fault, while its data is
+    replaced. Its cells are visited so often that sharing pays. Another client asks for single days."""
+    field, draw, visits = _globe(faults, "combined"), random.Random(faults.draw.random()), 450
+    job = {"from": field.name, "time": field.times(), "for_each": {"k": f"1..{visits}"}, "reuse": False}
+    job |= {"group": {"degrees": 10}, "compute": {"r": f"sum({field.name}.v + k)"}}
+    added = DAYS * 20 * 20 * sum(range(visits + 1))
+    summed = Question(job, lambda at: [visits * box_sums(field.at(at), DAYS, 20) + added])
+
+    def read_day(via: list[str]) -> None:
+        reader.ask(_every_cell(field, day := draw.randrange(DAYS), day + 1), via)
+
+    with Reader(recorder, "P26") as reader, _changing(faults, field):
+        before = web.calls_answered(recorder, "Combine")
+        reader.by_command(summed, list(faults.lab.nodes()))
+        if web.calls_answered(recorder, "Combine") == before:
+            raise SetupFailed("the job used no combiner")
+        strike_each_way(faults, lambda via: reader.by_command(summed, via), read_day, earliest=0.1)
+
+
+@scenario
 def large_export(faults: Faults, recorder: Recorder, clients: Clients) -> None:
     """A grid of 8 million cells is exported under each fault, while it is replaced. Another client exports days."""
     field, draw = _globe(faults, "exported"), random.Random(faults.draw.random())
