@@ -29,6 +29,13 @@ def _stored(faults):
     return sum(node["bytes_stored"] for node in faults.status()["nodes"])
 
 
+def _bytes_of_timeless_grid(recorder) -> int:
+    """Every node holds its last ingest, as 128 pieces with a header each (docs/reference/storage-format.md)."""
+    replies = [r["reply"] for r in recorder.history if r.get("op") == "ingest" and r.get("dataset") == "m"]
+    last = max(replies, key=lambda reply: reply.get("version", 0))
+    return len(recorder.lab.nodes()) * (last["stored_bytes"] + 128 * 76)
+
+
 def _outlive_their_versions(faults, recorder, site, two):
     """Jobs are submitted. All that they read is then replaced or dropped, expires, and is compacted, split and lost."""
     kinds = [kind for kind in jobs.KINDS if kind != "maps"]
@@ -89,7 +96,6 @@ def expiry(faults, recorder, clients):
     clients.stop()
     try:
         submitted, pinned = _outlive_their_versions(faults, recorder, *faults.site_and_two(faults.leader()))
-        before = _stored(faults)
         _must(recorder.command("retention", "--keep-versions", "2s", "--keep-jobs", "15s"))
         _write_and_read_as_versions_expire(faults, recorder, 45)
         in_parallel(lambda job: recorder.result(job, expect="refused P49"), submitted[:3])
@@ -97,8 +103,9 @@ def expiry(faults, recorder, clients):
         in_parallel(lambda granule: _must(recorder.delete("s", [granule])), range(data.DATASETS["s"].units))
         _must(recorder.delete("p", [0, 1]))
         faults.recover()
-        wait_for(lambda: _stored(faults) < before / 50, 120, 2)
-        recorder.measure("P52", "bytes stored once only the timeless grid is left", _stored(faults), before / 50)
+        needed = _bytes_of_timeless_grid(recorder)
+        wait_for(lambda: _stored(faults) <= needed, 120, 2)
+        recorder.measure("P52", "bytes stored once only the timeless grid is left", _stored(faults), needed)
         _must(recorder.command("retention", "--keep-versions", "7d", "--keep-jobs", "1d"))
         recorder.run(jobs.job("census-a"), pinned, expect="refused P40")
     finally:
