@@ -53,8 +53,9 @@ public final class ScatterGather<T> {
     private static final Duration TICKS_LAST = Duration.ofSeconds(1);
     private static final Duration TRIP_TO_ANOTHER_SITE = Duration.ofMillis(250);
     private static final Duration SLOW_READ = Duration.ofSeconds(5);
-    /** Slowness alone sends work to another site only when it has lasted this many times too long. */
-    private static final int CROSS_SITE_HEDGE_FACTOR = 5;
+
+    /** Slowness alone sends work over a link between sites only when it has lasted this many times too long. */
+    public static final int CROSS_SITE_HEDGE_FACTOR = 5;
 
     /**
      * Retries are batched: the items that one node lacks wait so long for the other calls to end. Otherwise each call's

@@ -19,6 +19,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.Fitness;
 import org.trixel.node.rpc.Gateways;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ScatterGather;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
@@ -37,9 +38,6 @@ final class ChunkAttempts {
     private static final Duration QUIET = Duration.ofMillis(200);
     private static final Duration STANDSTILL = Duration.ofSeconds(4);
     private static final Duration PING_LIMIT = Duration.ofSeconds(5);
-
-    /** A chunk of another site would cross the link twice, so its merger must be this many times too late. */
-    private static final int CROSS_SITE_HEDGE_FACTOR = 5;
 
     private record Ending(boolean isHedge, boolean hasWon, Optional<RuntimeException> failure) {}
 
@@ -111,7 +109,7 @@ final class ChunkAttempts {
                     throw lack.get();
                 }
                 boolean isAway = hasAskedHere && !network.isAtThisSite(first);
-                boolean isLate = isLateBy.test(isAway ? CROSS_SITE_HEDGE_FACTOR : 1);
+                boolean isLate = isLateBy.test(isAway ? ScatterGather.CROSS_SITE_HEDGE_FACTOR : 1);
                 if (!isHedged && pause.isOver() && (isLate || isFirstDown() || getsNowhere())) {
                     Optional<Member> merger = nextMerger(isAway && isLate);
                     merger.ifPresent(node ->
