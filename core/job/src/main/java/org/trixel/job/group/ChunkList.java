@@ -70,6 +70,28 @@ public final class ChunkList extends AbstractList<Chunk> implements RandomAccess
                 (long) Math.ceilDiv(grouping.by().count(), categoriesPerChunk) * chunksInSpace);
     }
 
+    private ChunkList(ChunkList shorter, int length) {
+        grouping = shorter.grouping;
+        periodsPerChunk = Math.multiplyExact(shorter.periodsPerChunk, length);
+        periodsSkipped = Math.floorMod(firstNumber(), periodsPerChunk);
+        stretchLength = shorter.stretchLength;
+        partLength = shorter.partLength;
+        partsPerStretch = shorter.partsPerStretch;
+        chunksInSpace = shorter.chunksInSpace;
+        categoriesPerChunk = shorter.categoriesPerChunk;
+        chunksPerPeriod = shorter.chunksPerPeriod;
+    }
+
+    /** Whether it has several dense chunks, which differ in their periods alone. */
+    public boolean mayLengthen() {
+        return !grouping.isSparse() && chunksPerPeriod == 1 && size() > 1;
+    }
+
+    /** Joins each run of so many chunks into one, if it {@link #mayLengthen}. The first and last runs may be shorter. */
+    public ChunkList lengthened(int length) {
+        return length > 1 && mayLengthen() ? new ChunkList(this, length) : this;
+    }
+
     @Override
     public int size() {
         return ResultLimits.checkChunks(

@@ -41,6 +41,32 @@ class ChunkTest {
                         .equals(Tiling.DEFAULT.bucketOf(chunk.times().start())));
     }
 
+    @Property(tries = 300)
+    void aLongChunkIsExactlyARunOfTheUsualOnes(@ForAll long seed) {
+        Random random = new Random(seed);
+        ChunkList usual =
+                randomGrouping(random).chunks(new Tiling(2, (1 + random.nextInt(100)) * Calendar.HOUR_MILLIS));
+        int length = 1 + random.nextInt(8);
+        ChunkList longer = usual.lengthened(length);
+        if (!usual.mayLengthen()) {
+            assertThat(longer).isSameAs(usual);
+            return;
+        }
+        int next = 0;
+        for (Chunk chunk : longer) {
+            int[] run = usual.indexesOf(chunk.firstPeriod(), chunk.endPeriod()).toArray();
+            assertThat(run).startsWith(next).hasSizeLessThanOrEqualTo(length);
+            assertThat(usual.get(next).groupOf(0)).isEqualTo(chunk.groupOf(0));
+            assertThat(IntStream.of(run)
+                            .mapToLong(index -> usual.get(index).groupCount())
+                            .sum())
+                    .isEqualTo(chunk.groupCount());
+            next += run.length;
+        }
+        assertThat(next).isEqualTo(usual.size());
+        assertThat(longer).hasSizeLessThanOrEqualTo(usual.size() / length + 2);
+    }
+
     @Test
     void aPointsLongSeriesIsOneChunk() {
         Job job = rainJob(

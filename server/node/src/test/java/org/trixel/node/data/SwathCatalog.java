@@ -53,6 +53,10 @@ public final class SwathCatalog {
 
     /** One ingest. Each batch has a granule of one cell. */
     public static void ingest(UnreplicatedCatalog catalog, Tile tile, int batches) {
+        ingest(catalog, tile, batches, 1);
+    }
+
+    public static void ingest(UnreplicatedCatalog catalog, Tile tile, int batches, long cellsOfEach) {
         IngestManifest.Builder manifest = IngestManifest.newBuilder()
                 .setIngest(UUID.randomUUID().toString())
                 .setDataset(SWATH.id().toString())
@@ -65,7 +69,7 @@ public final class SwathCatalog {
                     .addBatchesBuilder()
                     .setFootprint(footprint)
                     .addUnits(unit)
-                    .setCells(1)
+                    .setCells(cellsOfEach)
                     .setTimes(ModelWire.encode(new TimeRange(time, time + 1)));
             batch.addReceiptsBuilder().setNode(A1.name()).setDisk("disk").setTiles(footprint);
         }

@@ -38,6 +38,9 @@ final class ChunkDispatcher {
     /** A chunk of a fine map has few tiles, and its merge is serial. */
     private static final int CORES_A_CHUNK = 2;
 
+    /** The fractions of its multiples are spread evenly. */
+    private static final double GOLDEN_RATIO = 1.618_033_988_749_895;
+
     /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
     private static final Duration LONG_SILENCE = Duration.ofSeconds(2);
 
@@ -171,19 +174,29 @@ final class ChunkDispatcher {
         int ofAnOwner = mergesHere ? Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_A_CHUNK) : 1;
         long busy = ownersUsed * ofAnOwner + (isStripe ? 2 : 1);
         // This site begins first, and must not take the others' chunks before they have answered.
-        long own = chunks.missingCount() - otherSites.size() * chunksOfAnotherSite(chunks);
+        long own = chunks.missingCount() - chunksOfOtherSites(chunks, otherSites.size());
         return Math.clamp(Math.min(busy, own), 1, MAX_CHUNKS_A_SITE);
     }
 
-    private long chunksOfAnotherSite(ChunkSelection chunks) {
+    /**
+     * The most that the first so many other sites may take together. A job's stripes have equally many chunks, and few. So
+     * each rounds in its own way, or all would leave the same site their odd ones.
+     */
+    long chunksOfOtherSites(ChunkSelection chunks, int sites) {
         int count = chunks.missingCount();
-        return count > 1 ? Math.round(count * Math.min(remoteShare, 1.0 / (otherSites.size() + 1))) : 0;
+        double ofOne = count > 1 ? count * Math.min(remoteShare, 1.0 / (otherSites.size() + 1)) : 0;
+        double dither = chunks.missing().findFirst().orElse(0) * GOLDEN_RATIO % 1;
+        return isStripe ? (long) (sites * ofOne + dither) : sites * Math.round(ofOne);
     }
 
     private void invite(ChunkSlots slots, ChunkSelection chunks) {
-        long maxChunks = chunksOfAnotherSite(chunks);
-        if (maxChunks > 0) {
-            otherSites.forEach(site -> slots.invite(network, site, isIdle, maxChunks));
+        int before = 0;
+        for (String site : otherSites) {
+            long maxChunks = chunksOfOtherSites(chunks, before + 1) - chunksOfOtherSites(chunks, before);
+            if (maxChunks > 0) {
+                slots.invite(network, site, isIdle, maxChunks);
+            }
+            before++;
         }
     }
 

@@ -197,8 +197,12 @@ record ChunkStreams(
     }
 
     private IntSupplier windowFor(JobPlan plan, int calls) {
+        // A long chunk counts as all those that it stands for.
+        int weight = Math.max(1, plan.record().getChunkLength());
         return ChunkWindow.closedWhile(
-                network::isSiteCold, shareOf(plan), () -> ChunkWindow.sizeFor(siteCores(), rivalsOf(plan), calls));
+                network::isSiteCold,
+                shareOf(plan),
+                () -> Math.ceilDiv(ChunkWindow.sizeFor(siteCores(), rivalsOf(plan), calls), weight));
     }
 
     private ResultPath pathOf(JobPlan plan) {

@@ -14,6 +14,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.work.MemoryAccount;
+import org.trixel.node.query.plan.LongChunks;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.scheduler.JobShare;
@@ -48,7 +49,7 @@ final class ChunkTask {
     private final StagePreparation stages;
     private final ChunkDone.Builder counts = ChunkDone.newBuilder();
 
-    /** The chunk, or those of its halves that are still to do. */
+    /** The chunk, or those of its parts that are still to do. */
     private final Deque<Chunk> parts = new ArrayDeque<>();
 
     private MergeTurn turn = MergeTurn.FIRST;
@@ -68,7 +69,8 @@ final class ChunkTask {
         share = order.share();
         progress = new MergeProgress(() -> node.cpu().stepsOf(share), traffic::repliesHeard);
         stages = new StagePreparation(node, order, traffic, progress);
-        parts.add(order.plan().chunks().get(order.index()));
+        parts.addAll(
+                LongChunks.partsOf(order.plan(), order.index(), node.memory().capacityBytes()));
         order.plan().job().joins().forEach(join -> counts.putUnmatched(join.alias(), 0));
     }
 

@@ -36,6 +36,7 @@ import org.trixel.job.RunningTotals;
 import org.trixel.job.Stage;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.ChunkList;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.job.group.SwathCells;
 import org.trixel.job.join.Join;
@@ -348,7 +349,11 @@ public final class JobPlan {
     }
 
     public List<Chunk> chunks() {
-        return job.chunks(tiling());
+        return usualChunks().lengthened(stage.isPresent() ? 1 : record.getChunkLength());
+    }
+
+    ChunkList usualChunks() {
+        return job.grouping().chunks(tiling());
     }
 
     /**

@@ -191,6 +191,7 @@ public final class JobPlanner {
         JobRecord record = submitted.toBuilder()
                 .setSnapshot(snapshot.orElseGet(catalog.view()::version))
                 .setHasFormat7(catalog.view().format() >= 7)
+                .clearChunkLength()
                 .build();
         Job job = memory.parse(
                 record.getUser(), record.getSerializedSize(), () -> bind(record, /* isConfirmed= */ false, readable));
@@ -203,7 +204,21 @@ public final class JobPlanner {
                 record.toBuilder().clearDatasets().addAllDatasets(ids).build(), job);
         findReaches(checked);
         job.checkHalos();
-        return checked;
+        return LongChunks.maySuit(checked, catalog.view()) ? withChunkLength(checked) : checked;
+    }
+
+    private Checked withChunkLength(Checked checked) {
+        try (var _ = hold(checked)) {
+            int length = LongChunks.lengthFor(draft(checked), catalog.view().federation(), memory.mergeBytes());
+            return length == 1
+                    ? checked
+                    : new Checked(
+                            checked.record().toBuilder().setChunkLength(length).build(), checked.job());
+        } catch (TrixelException _) {
+            // Any length gives the same answer. Whatever refuses the job will do so again when it is planned.
+            TrixelException.throwIfInterrupted();
+            return checked;
+        }
     }
 
     /** A plan that is not kept, for a job that is not confirmed. */

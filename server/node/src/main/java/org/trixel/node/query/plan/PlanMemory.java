@@ -103,6 +103,10 @@ public final class PlanMemory {
         return memory.plans().capacity();
     }
 
+    long mergeBytes() {
+        return memory.merges().capacityBytes();
+    }
+
     long cacheBytes() {
         return memory.cacheBytes();
     }

@@ -135,8 +135,7 @@ public final class MemoryBudget {
             try (reservation;
                     CacheAllowance caches = new CacheAllowance(freeCacheBytes)) {
                 reservation.await();
-                MemoryAccount account =
-                        new MemoryAccount((long) common.capacity() * UNIT_BYTES, reservation::growTo, caches);
+                MemoryAccount account = new MemoryAccount(capacityBytes(), reservation::growTo, caches);
                 return work.apply(account, reservation);
             } catch (NoRoom noRoom) {
                 noRoom.rethrowUnlessFor(reservation);
@@ -170,6 +169,11 @@ public final class MemoryBudget {
 
     private FairSemaphore lineFor(JobShare share, int units) {
         return share.isSmall() && units <= reserve.capacity() ? reserve : common;
+    }
+
+    /** Without the reserve. */
+    public long capacityBytes() {
+        return (long) common.capacity() * UNIT_BYTES;
     }
 
     public int waiting() {

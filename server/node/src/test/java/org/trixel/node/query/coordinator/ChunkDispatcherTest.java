@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
@@ -31,6 +32,7 @@ import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ChunkDone;
+import org.trixel.protocol.v1.ChunkSet;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
@@ -96,6 +98,32 @@ class ChunkDispatcherTest {
                         _ -> _ -> {});
 
         assertThat(othersHaveTheirs.getCount()).isZero();
+    }
+
+    @Test
+    void stripesOfFewChunksGiveEachSiteAThirdBetweenThem() {
+        FakeNetwork network = new FakeNetwork();
+        MergerPlacement placement =
+                new MergerPlacement(network.self(), List.of(network.self()), Optional.empty(), Optional::empty);
+        ChunkDispatcher dispatcher = new ChunkDispatcher(
+                        network, placement, Optional::empty, new JobTrafficCounter(network))
+                .sharedWith(List.of("b", "c"), _ -> true, 0.5, /* areKept= */ false)
+                .asStripeIf(true);
+        List<ChunkSelection> stripes = IntStream.range(0, 30)
+                .mapToObj(stripe -> ChunkSet.newBuilder()
+                        .addAllIndices(IntStream.range(0, 7)
+                                .mapToObj(turn -> stripe + 30 * turn)
+                                .toList()))
+                .map(own -> new ChunkSelection(
+                        FetchRequest.newBuilder().setOnly(own).build(), 210))
+                .toList();
+
+        for (int sites : new int[] {1, 2}) {
+            assertThat(stripes.stream()
+                            .mapToLong(stripe -> dispatcher.chunksOfOtherSites(stripe, sites))
+                            .sum())
+                    .isBetween(70L * sites - 2, 70L * sites + 2);
+        }
     }
 
     @Test
