@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -66,6 +67,9 @@ public final class ScatterGather<T> {
     /** So long after a node has failed, it may be asked again for the items that a straggler still has. */
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(3);
 
+    private static final Set<ErrorCode> SAY_NOTHING_OF_ITEMS =
+            Set.of(ErrorCode.OVERLOADED, ErrorCode.NODE_UNREACHABLE, ErrorCode.CATALOG_UNAVAILABLE);
+
     /** One call to one node. It may end, or throw, before it has answered for all its items. */
     public interface Task<T> {
         void ask(Member node, List<T> items, Answers answers);
@@ -78,6 +82,9 @@ public final class ScatterGather<T> {
          * An answer that covers any item a second time is rejected whole.
          */
         void accept(List<Integer> indices, Runnable use);
+
+        /** The node has said that it works on the task, or waits in a line that moves. */
+        default void noteSign() {}
     }
 
     private final PeerNetwork network;
@@ -214,10 +221,13 @@ public final class ScatterGather<T> {
         return open.stream().map(item -> item.value).toList();
     }
 
-    /** Likewise, but only the items that every node has failed to answer for at least once. */
+    /**
+     * Likewise, but only the items that every node has failed to answer for at least once. An item is not lacking while a node
+     * works on it that was only busy or out of reach before.
+     */
     public List<T> lacking() {
         return open.stream()
-                .filter(item -> item.wasStranded)
+                .filter(item -> item.wasStranded && !item.isWorkedOn())
                 .map(item -> item.value)
                 .toList();
     }
@@ -287,7 +297,13 @@ public final class ScatterGather<T> {
         if (ended.failure != null || resting.containsKey(ended.node)) {
             resting.put(ended.node, new IdleTimeout(REST_AFTER_FAILURE));
         }
-        ended.items.forEach(item -> item.askedBy.remove(ended));
+        boolean wasOnlyBusy = ended.failure instanceof TrixelException e && SAY_NOTHING_OF_ITEMS.contains(e.code());
+        for (Item item : ended.items) {
+            item.askedBy.remove(ended);
+            if (!wasOnlyBusy && !item.answered) {
+                item.deniedBy.addIfAbsent(ended.node);
+            }
+        }
         List<Item> left = ended.items.stream()
                 .filter(item -> !item.answered && item.askedBy.isEmpty())
                 .toList();
@@ -410,7 +426,10 @@ public final class ScatterGather<T> {
         final T value;
         final Set<Member> tried = ConcurrentHashMap.newKeySet();
         /** The attempts that still run, oldest first. */
-        final List<Attempt> askedBy = new ArrayList<>();
+        final List<Attempt> askedBy = new CopyOnWriteArrayList<>();
+
+        /** The nodes that have taken up a call for it, and have left it out. */
+        final CopyOnWriteArrayList<Member> deniedBy = new CopyOnWriteArrayList<>();
 
         volatile boolean answered;
         volatile boolean wasStranded;
@@ -420,6 +439,10 @@ public final class ScatterGather<T> {
 
         Item(T value) {
             this.value = value;
+        }
+
+        boolean isWorkedOn() {
+            return askedBy.stream().anyMatch(attempt -> attempt.hasGivenASign && !deniedBy.contains(attempt.node));
         }
     }
 
@@ -439,6 +462,7 @@ public final class ScatterGather<T> {
         Throwable failure;
 
         volatile int accepted;
+        volatile boolean hasGivenASign;
 
         /** Whether its node was suspect when it was asked. */
         private final boolean isLastResort;
@@ -463,11 +487,18 @@ public final class ScatterGather<T> {
             Stopwatch whole = new Stopwatch();
             outstandingRequests.asked(node, items.size());
             try {
-                task.ask(
-                        node,
-                        items.stream().map(item -> item.value).toList(),
-                        (indices, use) -> accept(
-                                indices, Thread.currentThread().equals(own) ? use : () -> runApart(use, taskGroup)));
+                task.ask(node, items.stream().map(item -> item.value).toList(), new Answers() {
+                    @Override
+                    public void accept(List<Integer> indices, Runnable use) {
+                        Attempt.this.accept(
+                                indices, Thread.currentThread().equals(own) ? use : () -> runApart(use, taskGroup));
+                    }
+
+                    @Override
+                    public void noteSign() {
+                        hasGivenASign = true;
+                    }
+                });
                 if (stragglerDetector != null && accepted == items.size()) {
                     stragglerDetector.finishedIn(whole.elapsed());
                     outstandingRequests.earnHedge();

@@ -53,6 +53,8 @@ public final class DiskTurns {
         resize(0);
         try (FairSemaphore.Ticket ticket = line.join(share.user(), 1)) {
             while (!ticket.await(STANDSTILL)) {
+                // The nudges move the line whatever the disk does, so this scan's turn will come.
+                share.advanced();
                 line.nudge(STANDSTILL);
             }
             return reads.get();

@@ -26,6 +26,16 @@ class DiskTurnsTest {
 
     @Test
     @Timeout(60)
+    void aWaitForATurnIsProgress() {
+        DiskTurns turns = new DiskTurns(1);
+        JobShare large = new JobShare("user", Long.MAX_VALUE);
+
+        assertThat(turns.<Long>during(new JobShare("user", 1), () -> turns.during(large, large::steps)))
+                .isPositive();
+    }
+
+    @Test
+    @Timeout(60)
     void readsThatHangHoldUpLargeJobsForAWhileAndSmallOnesNotAtAll() {
         DiskTurns turns = new DiskTurns(1);
         JobShare large = new JobShare("user", 10_000_000_000L);

@@ -143,8 +143,8 @@ final class TileScans {
             ReplicaLocator<Tile> replicas,
             Duration timeout,
             BiConsumer<byte[], List<Tile>> use) {
-        ScatterGather.Task<Tile> task =
-                (holder, tiles, answers) -> ask(holder, withCarries(template, carries, tiles), tiles, answer -> {
+        ScatterGather.Task<Tile> task = (holder, tiles, answers) ->
+                ask(holder, withCarries(template, carries, tiles), tiles, answers::noteSign, answer -> {
                     List<Integer> items = answer.getItemsList();
                     byte[] partial = answer.getContent().toByteArray();
                     answers.accept(items, () -> {
@@ -167,7 +167,8 @@ final class TileScans {
                 .build();
     }
 
-    private void ask(Member holder, ScanRequest template, List<Tile> tiles, Consumer<Answer> partials) {
+    private void ask(
+            Member holder, ScanRequest template, List<Tile> tiles, Runnable onSign, Consumer<Answer> partials) {
         ScanRequest request = template.toBuilder()
                 .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                 .build();
@@ -175,6 +176,7 @@ final class TileScans {
             node.smallJobRequests().reported(holder, frame.getScansUnderWay());
             node.largeJobRequests().reported(holder, frame.getScansUnderWay());
             if (frame.hasProgress()) {
+                onSign.run();
                 return;
             }
             if (frame.hasTooManyGroups()) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.task.TileInput;
@@ -38,6 +39,8 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
@@ -73,6 +76,8 @@ import org.trixel.testing.fixtures.ArraySource;
 class StalledMergeTest {
     private static final Duration FOR_EVER = Duration.ofDays(1);
     private static final long MIB = 1 << 20;
+    private static final JobFrame SIGN =
+            JobFrame.newBuilder().setProgress(Progress.getDefaultInstance()).build();
     private static final JobRecord MAP = JobRecord.newBuilder()
             .setId("5d0c2c9e-6b7e-4c53-9c53-0e2b1f6f7a11")
             .setText("{from: swath, time: [1970-01-01, 1970-01-02], group: {degrees: 1}, compute: {m: mean(swath.v)}}")
@@ -299,11 +304,27 @@ class StalledMergeTest {
                 .allMatch(frame -> frame.getProgress().hasObstacle());
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"OVERLOADED", "CATALOG_UNAVAILABLE", "NODE_UNREACHABLE"})
+    void aHolderThatWasOnlyBusyIsAwaitedWhileItsLineMoves(ErrorCode busy) {
+        Duration timeout = Duration.ofSeconds(4);
+        holder = (_, _) -> {
+            holder = (request, replies) -> {
+                for (IdleTimeout line = new IdleTimeout(timeout.plusSeconds(1)); !line.isOver(); ) {
+                    replies.accept(SIGN);
+                    InterruptibleWaits.sleep(Duration.ofMillis(100));
+                }
+                answer(request, replies);
+            };
+            throw new TrixelException(busy, "Not now.");
+        };
+
+        assertEndsOnce(begin(MAP, timeout, frames::add));
+    }
+
     private static void workForEver(ScanRequest request, Consumer<JobFrame> replies) {
         while (true) {
-            replies.accept(JobFrame.newBuilder()
-                    .setProgress(Progress.getDefaultInstance())
-                    .build());
+            replies.accept(SIGN);
             InterruptibleWaits.sleep(Duration.ofMillis(100));
         }
     }
