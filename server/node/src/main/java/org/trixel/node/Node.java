@@ -33,6 +33,7 @@ import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.query.reuse.SummaryFolder;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.SparedVoters;
 import org.trixel.node.scheduler.CarrierThreads;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.wan.WanScheduler;
@@ -134,7 +135,10 @@ public final class Node implements AutoCloseable {
                 guard,
                 heap,
                 routes));
-        OwnFitness fitness = own(new OwnFitness(network, services.coreUse()));
+        OwnFitness fitness = own(new OwnFitness(
+                network,
+                services.coreUse(),
+                () -> catalog.leads() && SparedVoters.sparesLeaderAt(self.site(), catalog.view())));
         own(services.startWarmUp(fitness));
         gossip.announce(CrashReporter.recorded(dir));
         own(new InitialRetention(catalog, config.initialRetention()));

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.federation.Member;
@@ -22,7 +23,7 @@ import org.trixel.protocol.v1.Empty;
 
 /**
  * The one voice by which a node asks its site to give work to others: while it warms up, while the {@link
- * SlownessJudge} finds it slow, and as it stops. Each notice is a lease, which is renewed for as long as it holds. See
+ * SlownessJudge} finds it slow, while it leads the catalog at a large site, and as it stops. Each notice is a lease, which is renewed for as long as it holds. See
  * {@code journal/decisions/site-health.md}. Thread-safe.
  */
 public final class OwnFitness implements AutoCloseable {
@@ -38,18 +39,21 @@ public final class OwnFitness implements AutoCloseable {
 
     private final PeerNetwork network;
     private final CoreUse cores;
+    private final BooleanSupplier isSparedAsLeader;
     private final ProcessShare share = new ProcessShare();
     private final SlownessJudge judge = new SlownessJudge(new Gauges(), new Stopwatch()::elapsed);
     private final PeriodicTask task;
     private volatile IdleTimeout warming = new IdleTimeout(Duration.ZERO);
 
-    /** The next three are for the task's thread. */
+    /** The next four are for the task's thread. */
     private IdleTimeout warmingTold = warming;
 
     private double slownessTold;
+    private boolean leadingTold;
     private IdleTimeout untilRenewal = new IdleTimeout(RENEWAL);
 
-    public OwnFitness(PeerNetwork network, CoreUse cores) {
+    public OwnFitness(PeerNetwork network, CoreUse cores, BooleanSupplier isSparedAsLeader) {
+        this.isSparedAsLeader = isSparedAsLeader;
         this.network = network;
         this.cores = cores;
         task = new PeriodicTask("own-fitness", TICK, this::review);
@@ -69,15 +73,19 @@ public final class OwnFitness implements AutoCloseable {
         } else if (slowness == 0 && slownessTold > 0) {
             LOG.info("This node is no longer slow.");
         }
+        boolean leads = warmingNow.isOver() && isSparedAsLeader.getAsBoolean();
+        boolean isLeased = slowness > 0 || leads;
         // A node that starts later has missed the first notice of a warm-up.
-        boolean isDue = (slowness > 0 || !warmingNow.isOver()) && untilRenewal.isOver();
-        if (!warmingNow.equals(warmingTold) || slowness != slownessTold || isDue) {
+        boolean isDue = (isLeased || !warmingNow.isOver()) && untilRenewal.isOver();
+        if (!warmingNow.equals(warmingTold) || slowness != slownessTold || leads != leadingTold || isDue) {
+            leadingTold = leads;
             warmingTold = warmingNow;
             slownessTold = slowness;
             untilRenewal = new IdleTimeout(RENEWAL);
             network.announce(AvoidRequest.newBuilder()
-                    .setMillis((slowness > 0 ? LEASE : warmingNow.left()).toMillis())
-                    .setSlowness((float) slowness)
+                    .setMillis((isLeased ? LEASE : warmingNow.left()).toMillis())
+                    .setSlowness(leads ? 0 : (float) slowness)
+                    .setIsLeading(leads)
                     .build());
         }
     }

@@ -77,7 +77,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Semaphore longShots = new Semaphore(MAX_LONG_SHOTS);
     private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
-    private volatile Predicate<Member> isVoter = _ -> false;
+    private volatile Supplier<List<Member>> voters = List::of;
     private volatile IntSupplier format = () -> 0;
     private volatile Gateways knownGateways;
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
@@ -106,7 +106,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         this.routes = routes;
         this.repairRateLimiter = new RepairRateLimiter(() -> repairBytesPerSecond
                 / Math.max(1, members.get().membersAt(self.site()).size()));
-        knownGateways = new Gateways(initialMembers, self);
+        knownGateways = new Gateways(initialMembers, List.of(), self);
         new CallForwarder(this, routes, this::presentMember).route();
         news.route(routes);
     }
@@ -115,7 +115,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     public void follow(CatalogView catalog) {
         members = catalog::federation;
         format = catalog::format;
-        isVoter = node -> catalog.voters().contains(node);
+        voters = catalog::voters;
     }
 
     /** These nodes get no further call, even on a connection that is open, whatever the catalog says. */
@@ -371,8 +371,9 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private Gateways gateways() {
         Federation federation = members.get();
         Gateways known = knownGateways;
-        if (!known.areOf(federation)) {
-            known = new Gateways(federation, self);
+        List<Member> seated = voters.get();
+        if (!known.areOf(federation, seated)) {
+            known = new Gateways(federation, seated, self);
             knownGateways = known;
         }
         return known;
@@ -505,7 +506,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
      * those between gateways or voters.
      */
     public Channel channel(Member member) {
-        if (isAtThisSite(member) || isUsualGateway(member) || (isVoter.test(self) && isVoter.test(member))) {
+        if (isAtThisSite(member) || isUsualGateway(member) || voters.get().containsAll(List.of(self, member))) {
             return connection(member).channel();
         }
         return briefChannels.computeIfAbsent(member, _ -> dialer.dialBriefly(member.host(), member.port()));

@@ -13,7 +13,7 @@ import org.trixel.protocol.v1.AvoidRequest;
 
 /**
  * This node's copy of its site's table of {@link Fitness}, which {@link HealthNews} fills. That a node is joining,
- * warming up or stopping is a fact. That it is silent or slow is a <em>verdict</em>, which may be wrong, or true of all. So as in
+ * warming up, leading the catalog or stopping is a fact. That it is silent or slow is a <em>verdict</em>, which may be wrong, or true of all. So as in
  * outlier ejection, verdicts count against a fifth of the site at most, and every copy picks the same nodes. See {@code
  * journal/decisions/site-health.md}. Thread-safe.
  */
@@ -30,7 +30,7 @@ final class SiteHealth {
         }
 
         boolean isWarming() {
-            return said.getSlowness() == 0 && !said.getIsStopping() && !lease.isOver();
+            return said.getSlowness() == 0 && !said.getIsStopping() && !said.getIsLeading() && !lease.isOver();
         }
     }
 

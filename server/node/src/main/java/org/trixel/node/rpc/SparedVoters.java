@@ -11,6 +11,7 @@ import org.trixel.model.federation.Member;
 public final class SparedVoters {
     private static final int NODES_A_VOTER = 4;
     private static final int NODES_A_VOTER_FOR_LARGE_SCANS = 20;
+    private static final int FIRST_FORMAT_THAT_SPARES_THE_LEADER = 10;
 
     private SparedVoters() {}
 
@@ -21,15 +22,27 @@ public final class SparedVoters {
 
     /** None if they are over a twentieth. */
     public static List<Member> fromLargeScansAt(String site, CatalogView catalog) {
-        return among(catalog.federation().membersAt(site), catalog, NODES_A_VOTER_FOR_LARGE_SCANS);
+        return among(catalog.federation().membersAt(site), catalog.voters(), NODES_A_VOTER_FOR_LARGE_SCANS);
+    }
+
+    /** Whether the leader should ask to be last in every role, if it is there. Not if it is over a twentieth of the site. */
+    public static boolean sparesLeaderAt(String site, CatalogView catalog) {
+        return catalog.format() >= FIRST_FORMAT_THAT_SPARES_THE_LEADER
+                && catalog.federation().membersAt(site).size() >= NODES_A_VOTER_FOR_LARGE_SCANS;
     }
 
     public static List<Member> among(List<Member> nodes, CatalogView catalog) {
-        return among(nodes, catalog, NODES_A_VOTER);
+        return among(nodes, catalog.voters(), NODES_A_VOTER);
     }
 
-    private static List<Member> among(List<Member> nodes, CatalogView catalog, int nodesAVoter) {
-        List<Member> voters = catalog.voters().stream().filter(nodes::contains).toList();
+    /** The nodes of a site that others may have as {@link Gateways}. */
+    static List<Member> relaysAmong(List<Member> site, List<Member> allVoters) {
+        List<Member> spared = among(site, allVoters, NODES_A_VOTER);
+        return site.stream().filter(node -> !spared.contains(node)).toList();
+    }
+
+    private static List<Member> among(List<Member> nodes, List<Member> allVoters, int nodesAVoter) {
+        List<Member> voters = allVoters.stream().filter(nodes::contains).toList();
         return nodesAVoter * voters.size() <= nodes.size() ? voters : List.of();
     }
 }

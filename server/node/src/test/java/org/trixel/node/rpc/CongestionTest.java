@@ -102,8 +102,11 @@ class CongestionTest {
         Federation federation = new Federation(many, Tiling.DEFAULT);
         try (GrpcNetwork network = networkThatDelays(
                 many, host -> far.stream().anyMatch(node -> node.host().equals(host)), Duration.ofMinutes(1))) {
-            network.follow(Reflection.newProxy(
-                    CatalogView.class, (_, method, _) -> method.getName().equals("format") ? 7 : federation));
+            network.follow(Reflection.newProxy(CatalogView.class, (_, method, _) -> switch (method.getName()) {
+                case "format" -> 7;
+                case "voters" -> List.of();
+                default -> federation;
+            }));
             List<Member> gateways = network.peersAt("b");
             TaskGroup.forEach(
                     gateways,

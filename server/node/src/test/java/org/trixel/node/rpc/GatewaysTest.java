@@ -22,13 +22,28 @@ class GatewaysTest {
         List<Member> far = federation.membersAt("b");
         Multiset<Member> callers = HashMultiset.create();
         for (Member node : federation.membersAt("a")) {
-            Gateways gateways = new Gateways(federation, node);
+            Gateways gateways = new Gateways(federation, List.of(), node);
             assertThat(gateways.usualAt("b")).doesNotHaveDuplicates().hasSize(Math.min(Gateways.PER_SITE, nodesThere));
             assertThat(gateways.at("b", far.getLast()::equals)).containsExactly(far.getLast());
             callers.addAll(gateways.usualAt("b"));
         }
         int most = Gateways.PER_SITE * Math.ceilDiv(nodesHere, nodesThere);
         assertThat(far).allMatch(node -> callers.count(node) <= most);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"19, false", "20, true", "60, true", "333, true"})
+    void theVotersOfALargeSiteAreNoGatewaysAndTheOthersShareTheirPart(int nodes, boolean areSpared) {
+        Federation federation =
+                new Federation(Stream.concat(site("a", nodes), site("b", nodes)).toList(), Tiling.DEFAULT);
+        List<Member> voters = federation.membersAt("b").subList(0, 5);
+        Multiset<Member> callers = HashMultiset.create();
+        federation.membersAt("a").forEach(node -> callers.addAll(new Gateways(federation, voters, node).usualAt("b")));
+
+        assertThat(voters).allMatch(voter -> callers.contains(voter) != areSpared);
+        assertThat(callers.elementSet())
+                .hasSize(areSpared ? nodes - voters.size() : nodes)
+                .allMatch(node -> callers.count(node) <= 2 * Gateways.PER_SITE);
     }
 
     private static Stream<Member> site(String name, int nodes) {

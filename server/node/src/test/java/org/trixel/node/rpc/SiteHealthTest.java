@@ -82,6 +82,20 @@ class SiteHealthTest {
     }
 
     @Test
+    void theLeaderIsAskedLastButIsNoSignOfAColdSiteAndTakesNoVerdictsRoom() {
+        List<Member> site = site(5);
+        SiteHealth table = new SiteHealth(site::size);
+        table.heard(site.get(0), forAnHour().setIsLeading(true).build());
+        table.heard(site.get(1), forAnHour().build());
+        table.heard(site.get(2), forAnHour().setSlowness(5).build());
+
+        assertThat(site)
+                .filteredOn(node -> table.fitnessOf(node) == Fitness.SLOW)
+                .isEqualTo(site.subList(0, 3));
+        assertThat(site).noneMatch(table::isCold);
+    }
+
+    @Test
     void theSilentCountFirstAndThenTheSlowestAndFactsTakeNoRoom() {
         List<Member> site = site(10);
         SiteHealth table = new SiteHealth(site::size);

@@ -34,6 +34,7 @@ class SparedVotersTest {
             assertThat(voters).isNotEmpty();
             assertThat(SparedVoters.among(federation.membersAt("b"), view)).isEqualTo(spares ? voters : List.of());
             assertThat(SparedVoters.fromLargeScansAt("b", view)).isEqualTo(nodes == 100 ? voters : List.of());
+            assertThat(SparedVoters.sparesLeaderAt("b", view)).isEqualTo(spares);
             assertThat(SparedVoters.at("b", view)).isEqualTo(spares ? voters : List.of());
         }
     }
