@@ -45,6 +45,7 @@ Each row below is one run of one-processor nodes, with every job's cells counted
 | [Early work that survives other commits, and cheaper calls and tiles](cheap-calls.md) | Merged. A call wakes half as many threads. 0.2 ms a call and 0.1 ms a tile are not shown. |
 | [Quorum reads](quorum-reads.md) | **Not merged.** Commit `a49e5c329` makes them the default, and has the current page. On 3 x 2 nodes the p50 fell from 190 to 309 ms to 87 to 134, and the p99 without a leader from 3.2 s to 0.4 to 1.0. But only the Java client's `run` gains, and not the command or Python. No independent check has run, and one scenario of the simulation no longer reaches a job behind the horizon. |
 | Lending of hot tiles | **Not merged.** Commit `256b59c3e` has it, with its page. It evens out counted work on 12 nodes, from 2.4 to 4.3 to 1.2 to 1.3, but showed no gain in processor time there, and lent nothing that we could see on 180. No independent check has run. Splitting by measured cost was only modelled, in `6c122d892`. |
+| [Long chunks, a spared leader, bounds on a late merger's hedges, and waiting for busy holders](long-chunks.md) | Merged. Chunks four times as long took 20 to 31% off ten local nodes' processor time. The rest has unit tests only. |
 | All else | Not begun. |
 
 ## What is decided, and on which numbers
@@ -71,7 +72,7 @@ The two lists share no file within a step. Anything that changes a message's mea
 | step | files | done when |
 |---|---|---|
 | 1. Take the figures on 3 x 8, on a quiet machine. | | Every phase above has three runs of each release, in turn. The `mix` and `triple` phases lose nothing to the timer. |
-| 2. Make fewer calls, by [longer chunks](direct-reads.md#what-is-next), and spare the catalog's leader all scans and relays. Then restart the 180 machines under the mix, beside a control, and with and without the wait of large jobs. | `GroupReader`, `SparedVoters`, `ChunkWindow` | The second minute gives 2 s, and no job fails. |
+| 2. Time [long chunks and the spared leader](long-chunks.md) on real machines, and see whether a merger still drowns. Then restart the 180 machines under the mix, beside a control, and with and without the wait of large jobs. | `LongChunks`, `SparedVoters`, `ChunkWindow` | The second minute gives 2 s, and no job fails. |
 | 3. Count the verdicts there again. In place of the backoff, try a patience that follows the site's slowest recent ping. | `SlownessJudge`, `HealthNews` | A healthy site under the mix gives next to none, and `slow` and `frozen` lose nothing. |
 | 4. Let a merger at another site decline when it is busy, as a combiner does. That would replace the pings, and make sharing and offloading one rule. | `SiteChooser`, `ChunkSlots`, `MergerPlacement`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
 

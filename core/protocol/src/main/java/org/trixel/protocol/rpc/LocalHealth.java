@@ -70,7 +70,8 @@ public final class LocalHealth {
         return isCongested() ? lateNeighbours : 0;
     }
 
-    boolean isCongested() {
+    /** Whether many neighbours have lately been late at once, so that no one's silence says anything of that one. */
+    public boolean isCongested() {
         return !congestion.isOver();
     }
 

@@ -40,8 +40,13 @@ public final class NodeConnection implements AutoCloseable {
     static final Duration QUIET = Duration.ofMillis(500);
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
-    /** However congested this node is, and however much else the other sends meanwhile. */
+    /** However much else the other sends meanwhile. */
     private static final Duration MAX_PING_WAIT = Duration.ofSeconds(20);
+
+    /** When so many are late at once, this node's sockets are far behind, and giving up on them would add to their work. */
+    private static final int CROWD = 20;
+
+    private static final Duration MAX_PING_WAIT_IN_A_CROWD = Duration.ofSeconds(40);
 
     /** For how long a node's word that it is short of processor time is believed. */
     private static final Duration STRETCH_LASTS = Duration.ofSeconds(30);
@@ -245,7 +250,8 @@ public final class NodeConnection implements AutoCloseable {
         if (mayNeedNewPath && (!hasBeenHeard || System.nanoTime() - lastHeardNanos > PATH_LASTS.toNanos())) {
             deadline = Comparators.max(deadline, PING_DEADLINE_ON_NEW_PATH);
         }
-        if (silence.compareTo(deadline) >= 0 || waited.compareTo(MAX_PING_WAIT) >= 0) {
+        Duration most = health.lateNeighbours() >= CROWD ? MAX_PING_WAIT_IN_A_CROWD : MAX_PING_WAIT;
+        if (silence.compareTo(deadline) >= 0 || waited.compareTo(most) >= 0) {
             throw RpcFailures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
         }
     }
@@ -302,7 +308,7 @@ public final class NodeConnection implements AutoCloseable {
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
         private final int repliesAhead;
-        private DelayTimer timer = quietTimer;
+        private DelayTimer timer;
         private int repliesOwed;
         private boolean hasHadReply;
 
@@ -315,6 +321,7 @@ public final class NodeConnection implements AutoCloseable {
                     method, limit.addTo(CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor())));
             call.start(this, new Metadata());
             this.repliesAhead = repliesAhead;
+            timer = limit.timer().orElse(quietTimer);
             call.sendMessage(request);
             call.halfClose();
             // Last, so that the socket's thread is woken once for all of this.

@@ -2,6 +2,7 @@ package org.trixel.protocol.rpc;
 
 import io.grpc.CallOptions;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +20,7 @@ public final class StallLimit {
     private final Runnable onProgress;
     private final AtomicLong quietLooks = new AtomicLong();
     private volatile boolean wasReached;
+    private Optional<DelayTimer> timer = Optional.empty();
 
     public StallLimit(Duration limit) {
         this(limit, () -> {});
@@ -31,6 +33,17 @@ public final class StallLimit {
 
     public static StallLimit none() {
         return new StallLimit(Duration.ofDays(3650));
+    }
+
+    /** Likewise, for a call whose node is pinged only after each of this timer's delays without a reply. */
+    public static StallLimit noneWatchedBy(DelayTimer timer) {
+        StallLimit none = none();
+        none.timer = Optional.of(timer);
+        return none;
+    }
+
+    Optional<DelayTimer> timer() {
+        return timer;
     }
 
     /** For a channel that sees the parts of a message pass. */

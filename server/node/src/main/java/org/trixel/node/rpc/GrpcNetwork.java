@@ -27,6 +27,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -62,6 +63,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     private static final Duration LATE_TOGETHER = Duration.ofSeconds(1);
 
+    /**
+     * At a large site a merger has hundreds of scans open, which wait for seconds. Their holders send signs, and a small job
+     * has a timer of its own, so waking and pinging for each twice a second would only cost both ends.
+     */
+    private static final int MIN_NODES_FOR_SELDOM_LOOKS = 20;
+
+    private final DelayTimer seldomLooks = new DelayTimer(Duration.ofSeconds(2));
     private final Member self;
     private final Dialer dialer;
     private final RpcRoutes routes;
@@ -155,7 +163,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public <Q, R> void stream(
             Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
-        callLimits.run(to, method, limit -> stream(to, method, request, repliesAhead, limit, replies));
+        if (method.equals(PeersGrpc.getScanMethod()) && site().size() >= MIN_NODES_FOR_SELDOM_LOOKS) {
+            stream(to, method, request, repliesAhead, StallLimit.noneWatchedBy(seldomLooks), replies);
+        } else {
+            callLimits.run(to, method, limit -> stream(to, method, request, repliesAhead, limit, replies));
+        }
     }
 
     @Override

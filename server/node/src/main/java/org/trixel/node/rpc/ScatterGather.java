@@ -3,6 +3,7 @@ package org.trixel.node.rpc;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +65,15 @@ public final class ScatterGather<T> {
      */
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
+    /**
+     * Each late call's items have many other holders, so hedging multiplies calls. If it is this node that is late, all its
+     * calls seem so. See {@code journal/decisions/long-chunks.md}.
+     */
+    private static final int MAX_HEDGES_UNDER_WAY = 32;
+
+    /** A straggler with many items is looked at less often, since each is looked up again. */
+    private static final int ITEMS_A_PAUSE = 32;
+
     /** So long after a node has failed, it may be asked again for the items that a straggler still has. */
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(3);
 
@@ -104,6 +114,9 @@ public final class ScatterGather<T> {
 
     /** Not answered yet. Any thread may read it. */
     private final Set<Item> open = ConcurrentHashMap.newKeySet();
+
+    /** Those of them that have been stranded. Any thread may read it. */
+    private final Set<Item> onceStranded = ConcurrentHashMap.newKeySet();
 
     /** The nodes that have failed an attempt. */
     private final Map<Member, IdleTimeout> resting = new HashMap<>();
@@ -226,8 +239,8 @@ public final class ScatterGather<T> {
      * works on it that was only busy or out of reach before.
      */
     public List<T> lacking() {
-        return open.stream()
-                .filter(item -> item.wasStranded && !item.isWorkedOn())
+        return onceStranded.stream()
+                .filter(item -> !item.isWorkedOn())
                 .map(item -> item.value)
                 .toList();
     }
@@ -252,21 +265,26 @@ public final class ScatterGather<T> {
     }
 
     private void hedge(TaskGroup taskGroup) {
+        long room = MAX_HEDGES_UNDER_WAY
+                - running.stream()
+                        .filter(attempt -> attempt.isHedge && !attempt.hasLost())
+                        .count();
         for (Attempt attempt : List.copyOf(running)) {
             // A starved node hears everyone late, and a second copy of the work would only starve it more.
             Duration quiet = attempt.quiet
                     .elapsed()
                     .dividedBy(Math.round(network.health().factor()));
             Duration atWork = network.isAtThisSite(attempt.node) ? quiet : quiet.minus(TRIP_TO_ANOTHER_SITE);
-            if (stragglerDetector == null || !attempt.nextHedge.isOver()) {
+            if (stragglerDetector == null || room <= 0 || !attempt.nextHedge.isOver()) {
                 continue;
             }
             // At a saturated site others' verdicts are often wrong, and a large job's scans are costly to do twice.
             boolean isSure = stragglerDetector.isLate(quiet)
-                    || network.isSilent(attempt.node)
+                    || (network.isSilent(attempt.node) && !isHeldBack())
                     || (stragglerDetector.areBrief() && network.fitnessOf(attempt.node) == Fitness.DOWN);
             if (isSure || (!attempt.isHedge && stragglerDetector.isInTail(atWork))) {
-                attempt.nextHedge = new IdleTimeout(PAUSE);
+                attempt.nextHedge = new IdleTimeout(Comparators.min(
+                        REST_AFTER_FAILURE, PAUSE.multipliedBy(Math.ceilDiv(attempt.items.size(), ITEMS_A_PAUSE))));
                 if (stragglerDetector.areBrief() && !attempt.wasDoubted) {
                     // The call may end before its connection would ping, and a frozen node would then be asked for
                     // ever.
@@ -277,10 +295,18 @@ public final class ScatterGather<T> {
                 if (!isOnBudget || outstandingRequests.mayHedge()) {
                     int before = running.size();
                     hedge(attempt, stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR)), taskGroup);
+                    room -= running.size() - before;
                     outstandingRequests.hedged(isOnBudget ? running.size() - before : 0);
                 }
             }
         }
+    }
+
+    /** Whether the work is heavy, and the lateness probably this node's own. More calls would only make it later. */
+    private boolean isHeldBack() {
+        return stragglerDetector != null
+                && !stragglerDetector.areBrief()
+                && network.health().isCongested();
     }
 
     private void hedge(Attempt straggler, boolean isVeryLate, TaskGroup taskGroup) {
@@ -326,7 +352,7 @@ public final class ScatterGather<T> {
             boolean didAll = ended.failure == null && ended.offered.cardinality() == ended.items.size();
             (didAll ? onOvertaken : onRetry).run();
         }
-        if (ended.failure != null) {
+        if (ended.failure != null && !isHeldBack()) {
             retryDelay = new IdleTimeout(Duration.ZERO);
         } else if (leftovers.isEmpty()) {
             retryDelay = new IdleTimeout(network.health().stretch(MAX_RETRY_DELAY));
@@ -348,6 +374,7 @@ public final class ScatterGather<T> {
             List<T> parts = partsOf.apply(item.value);
             if (!parts.contains(item.value)) {
                 open.remove(item);
+                onceStranded.remove(item);
             }
             for (T part : parts) {
                 items.add(part.equals(item.value) ? item : new Item(part));
@@ -364,7 +391,7 @@ public final class ScatterGather<T> {
             if (item.askedBy.isEmpty() && item.bug != null) {
                 throw item.bug;
             } else if (item.askedBy.isEmpty()) {
-                item.wasStranded = true;
+                onceStranded.add(item);
                 stranded.add(item);
             }
         }
@@ -432,7 +459,6 @@ public final class ScatterGather<T> {
         final CopyOnWriteArrayList<Member> deniedBy = new CopyOnWriteArrayList<>();
 
         volatile boolean answered;
-        volatile boolean wasStranded;
         /** A node failed on it in a way that waiting is unlikely to mend. */
         @Nullable
         TrixelException bug;
@@ -585,6 +611,7 @@ public final class ScatterGather<T> {
                 outstandingRequests.settled(node, covered.size());
                 covered.forEach(item -> item.answered = true);
                 covered.forEach(open::remove);
+                covered.forEach(onceStranded::remove);
             }
             idleTimeout.progressed();
         }

@@ -29,6 +29,7 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.ScanRequest;
 
 /** On one-core machines under a load, a node's own sockets held up all its pings for seconds, while its timers ran on time. */
 @Timeout(60)
@@ -78,6 +79,15 @@ class CongestionTest {
                     node -> assertThatThrownBy(() -> store(network, node)).hasMessageContaining("stopped answering"));
 
             assertThat(health.factor()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aScanAtALargeSiteIsGivenUpThoughItIsLookedAtSeldom() {
+        try (GrpcNetwork network = networkThatDelays(NODES, "n7"::equals, Duration.ofMinutes(1))) {
+            assertThatThrownBy(() ->
+                            network.call(NODES.get(7), PeersGrpc.getScanMethod(), ScanRequest.getDefaultInstance()))
+                    .hasMessageContaining("stopped answering");
         }
     }
 

@@ -22,6 +22,7 @@ public final class FakeNetwork implements PeerNetwork {
     public final Map<Member, Fitness> fitness = new ConcurrentHashMap<>();
     public final Set<Member> doubted = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
+    volatile boolean areAllSilent;
 
     private final RepairRateLimiter repairRateLimiter;
     private final JobTrafficLedger jobTraffic = new JobTrafficLedger(this);
@@ -54,6 +55,11 @@ public final class FakeNetwork implements PeerNetwork {
     @Override
     public Fitness fitnessOf(Member member) {
         return fitness.getOrDefault(member, PeerNetwork.super.fitnessOf(member));
+    }
+
+    @Override
+    public boolean isSilent(Member member) {
+        return areAllSilent;
     }
 
     @Override

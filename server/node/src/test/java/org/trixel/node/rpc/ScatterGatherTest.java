@@ -110,6 +110,57 @@ class ScatterGatherTest {
     }
 
     @Test
+    @Timeout(60)
+    void whenEveryCallIsLateOnlyAFewAreHedgedAtOnce() {
+        AtomicInteger calls = new AtomicInteger();
+        int items = 200;
+
+        runAmongManyWhileAllAreSilent(items, calls, () -> Threads.until(() -> calls.get() > items));
+
+        assertThat(calls).hasValueBetween(items + 1, items + 32);
+    }
+
+    @Test
+    @Timeout(60)
+    void aCongestedNodeDoesNotTakeItsNeighboursSilenceForTheirs() {
+        AtomicInteger calls = new AtomicInteger();
+        network.health.neighboursAreLate(50);
+
+        runAmongManyWhileAllAreSilent(50, calls, () -> Threads.until(() -> calls.get() >= 50));
+
+        assertThat(calls).hasValue(50);
+    }
+
+    /** Each item has two holders of its own, and no call ever ends. */
+    private void runAmongManyWhileAllAreSilent(int items, AtomicInteger calls, Runnable awaitCalls) {
+        network.areAllSilent = true;
+        ReplicaLocator<Integer> pairs = new ReplicaLocator<>() {
+            @Override
+            public List<Member> holders(Integer item) {
+                return Stream.of("x", "y")
+                        .map(twin -> new Member(twin + item, "a", "localhost", 1, 2))
+                        .toList();
+            }
+
+            @Override
+            public Collection<Member> handoffNodes(Integer item) {
+                return List.of();
+            }
+        };
+        ScatterGather.Task<Integer> hangs = (_, _, _) -> {
+            calls.incrementAndGet();
+            InterruptibleWaits.sleep(Duration.ofDays(1));
+        };
+        try (TaskGroup merger = new TaskGroup(1)) {
+            merger.start(() -> new ScatterGather<>(network, pairs, hangs, new IdleTimeout(Duration.ofDays(1)), () -> {})
+                    .hedgedBy(new StragglerDetector(Duration.ofDays(1)))
+                    .run(IntStream.range(0, items).boxed().toList()));
+            awaitCalls.run();
+            InterruptibleWaits.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
     void whatIsSpreadComesHomeWhenTheOtherSiteFails() {
         isSpread = true;
         List<Integer> left = run(Duration.ZERO, (node, items, answers) -> {

@@ -411,6 +411,7 @@ public final class JobAdmission {
                 .setRegions(request.getRegions())
                 .setHome(network.self().name())
                 .setDetached(request.getDetached())
+                .setChunkLength(request.getKeepsUsualChunks() ? 1 : 0)
                 .build();
     }
 }

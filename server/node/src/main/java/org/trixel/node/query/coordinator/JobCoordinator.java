@@ -232,7 +232,7 @@ public final class JobCoordinator {
                 }
             };
             JobPlan plan = request.hasSubmission()
-                    ? admission.confirm(request.getSubmission(), caller, begin)
+                    ? admission.confirm(submissionOf(request), caller, begin)
                     : admission.admitted(new JobId(request.getJob()), caller, wait);
             try (var _ = admission.hold(plan);
                     var _ = admission.holdFetch(plan, request)) {
@@ -265,6 +265,13 @@ public final class JobCoordinator {
                 sendTotal(plan, request, traffic, replies);
             }
         }
+    }
+
+    /** A reader of single chunks wants them short, and a client that has some from an unrecorded try must get the same ones. */
+    private static SubmitRequest submissionOf(FetchRequest request) {
+        return request.getSubmission().toBuilder()
+                .setKeepsUsualChunks(request.hasOnly() || request.getDoneChunksCount() > 0)
+                .build();
     }
 
     /** Whether a call is for a whole result, at another site than admitted the job. */

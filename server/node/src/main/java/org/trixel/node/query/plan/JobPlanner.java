@@ -165,6 +165,7 @@ public final class JobPlanner {
     /**
      * Refuses a job that makes no sense, or reaches past a halo, by the newest datasets.
      *
+     * @param record with a chunk length of 1, it is given no {@link LongChunks}
      * @param snapshot empty for the newest that this node has seen
      * @param checkRead may refuse each dataset that the job names, before anything of it can show in another refusal
      */
@@ -204,7 +205,9 @@ public final class JobPlanner {
                 record.toBuilder().clearDatasets().addAllDatasets(ids).build(), job);
         findReaches(checked);
         job.checkHalos();
-        return LongChunks.maySuit(checked, catalog.view()) ? withChunkLength(checked) : checked;
+        return submitted.getChunkLength() != 1 && LongChunks.maySuit(checked, catalog.view())
+                ? withChunkLength(checked)
+                : checked;
     }
 
     private Checked withChunkLength(Checked checked) {

@@ -93,7 +93,10 @@ class LongChunksTest {
                 .hasSize(plan.chunks().size())
                 .hasSizeLessThan(plan.usualChunks().size());
 
-        assertThat(List.of(run.setDetached(true), record(FEW_TILES, "1972-01-01", "quantile(swath.v, 0.5)")))
+        assertThat(List.of(
+                        run.clone().setChunkLength(1),
+                        run.setDetached(true),
+                        record(FEW_TILES, "1972-01-01", "quantile(swath.v, 0.5)")))
                 .allMatch(other -> plan(other).record().getChunkLength() == 0);
     }
 
