@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 final class EagerChannel extends Dialer.CloseableChannel {
     private static final Logger LOG = LoggerFactory.getLogger(EagerChannel.class);
     private static final Duration MAX_CONNECT = Duration.ofSeconds(12);
-    private static final int MANY_LATE = 20;
 
     private final ManagedChannelBuilder<?> builder;
     private ManagedChannel current;
@@ -53,7 +52,7 @@ final class EagerChannel extends Dialer.CloseableChannel {
             watched = connecting;
             Thread.startVirtualThread(() -> {
                 InterruptibleWaits.sleep(MAX_CONNECT);
-                if (LocalHealth.ofProcess().lateNeighbours() >= MANY_LATE) {
+                if (LocalHealth.ofProcess().isSwamped()) {
                     // The handshake waits for this node's own core, and beginning it again would add to that queue.
                     InterruptibleWaits.sleep(MAX_CONNECT.multipliedBy(LocalHealth.MAX_STRETCH - 1));
                 }

@@ -27,6 +27,8 @@ public final class LocalHealth {
     /** Bursts of traffic come back within this time. */
     private static final Duration CONGESTION_LASTS = Duration.ofSeconds(15);
 
+    private static final int MANY_LATE = 20;
+
     private static final class ProcessHolder {
         static final LocalHealth HEALTH = new LocalHealth();
 
@@ -73,6 +75,11 @@ public final class LocalHealth {
     /** Whether many neighbours have lately been late at once, so that no one's silence says anything of that one. */
     public boolean isCongested() {
         return !congestion.isOver();
+    }
+
+    /** Whether so many were late at once, which takes a large site, that this node's sockets must be far behind. */
+    public boolean isSwamped() {
+        return lateNeighbours() >= MANY_LATE;
     }
 
     public Duration stretch(Duration timeout) {

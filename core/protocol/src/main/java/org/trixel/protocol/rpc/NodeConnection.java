@@ -43,10 +43,8 @@ public final class NodeConnection implements AutoCloseable {
     /** However much else the other sends meanwhile. */
     private static final Duration MAX_PING_WAIT = Duration.ofSeconds(20);
 
-    /** When so many are late at once, this node's sockets are far behind, and giving up on them would add to their work. */
-    private static final int CROWD = 20;
-
-    private static final Duration MAX_PING_WAIT_IN_A_CROWD = Duration.ofSeconds(40);
+    /** Giving up on every node would only add to the work of this one's sockets. */
+    private static final Duration MAX_PING_WAIT_IF_SWAMPED = Duration.ofSeconds(40);
 
     /** For how long a node's word that it is short of processor time is believed. */
     private static final Duration STRETCH_LASTS = Duration.ofSeconds(30);
@@ -250,7 +248,7 @@ public final class NodeConnection implements AutoCloseable {
         if (mayNeedNewPath && (!hasBeenHeard || System.nanoTime() - lastHeardNanos > PATH_LASTS.toNanos())) {
             deadline = Comparators.max(deadline, PING_DEADLINE_ON_NEW_PATH);
         }
-        Duration most = health.lateNeighbours() >= CROWD ? MAX_PING_WAIT_IN_A_CROWD : MAX_PING_WAIT;
+        Duration most = health.isSwamped() ? MAX_PING_WAIT_IF_SWAMPED : MAX_PING_WAIT;
         if (silence.compareTo(deadline) >= 0 || waited.compareTo(most) >= 0) {
             throw RpcFailures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
         }

@@ -100,6 +100,7 @@ final class ChunkTask {
                 case MergeOutcome.Outdated _ -> {}
                 case MergeOutcome.Preempted(MergeTurn next) -> turn = next;
                 case MergeOutcome.LacksTiles lack -> {
+                    handOverIfSwamped();
                     turn = lack.next();
                     Optional<MergeOutcome.LacksTiles> left = mayHaveLostAStage() ? Optional.empty() : awaitTiles(lack);
                     if (left.isPresent()) {
@@ -107,6 +108,16 @@ final class ChunkTask {
                     }
                 }
             }
+        }
+    }
+
+    /** Such a node takes healthy holders for dead. Its coordinator asks another merger, or its client another node. */
+    private void handOverIfSwamped() {
+        if (node.network().health().isSwamped()) {
+            throw new TrixelException(
+                    ErrorCode.OVERLOADED,
+                    "Node %s is too busy to hear the holders of the job's tiles. Try again later or at another node.",
+                    node.network().self().name());
         }
     }
 

@@ -322,6 +322,18 @@ class StalledMergeTest {
         assertEndsOnce(begin(MAP, timeout, frames::add));
     }
 
+    @Test
+    void aMergerThatHearsEveryoneLateLeavesItsChunkToAnother() {
+        holder = (_, _) -> {
+            network.health().neighboursAreLate(100);
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "It has stopped answering.");
+        };
+
+        assertThatThrownBy(() -> InterruptibleWaits.join(begin(MAP, Duration.ofSeconds(4), frames::add)))
+                .isInstanceOfSatisfying(
+                        TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
+    }
+
     private static void workForEver(ScanRequest request, Consumer<JobFrame> replies) {
         while (true) {
             replies.accept(SIGN);
