@@ -17,6 +17,7 @@ The node that admits a `run` may join its chunks in runs of 2, 4 or 8, and the j
 | The job has 1e9 cells, and 25 for each byte of its result. | Otherwise the work is the mergers'. No small job changes. |
 
 Only whole maps by calendar periods are joined, and none with stages, quantiles or running values. Nor is a job that is submitted, or that its client opens to read single chunks. A Zarr reader of a finished `run` does get the long ones.
+A job whose text allows long chunks is never answered before its record is written. An independent check found that two tries could otherwise number its chunks differently, if their estimates differed.
 A busy site's window counts a long chunk as all that it stands for, so a job of the mix has one under way where it had two.
 
 Ten one-processor nodes held 128 days at half a degree, in tiles of level 1, so that a call had three tiles. The lengths ran in turn in the same processes, by a switch that is not in the product.

@@ -24,6 +24,7 @@ import org.trixel.node.auth.Permissions;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.LongChunks;
 import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.query.plan.SiteBoundWork;
 import org.trixel.node.rpc.PeerNetwork;
@@ -170,10 +171,11 @@ public final class JobAdmission {
                 && catalog.retention().state().policy().versions().compareTo(Catalog.MAX_LATE_RECORD_WAIT) > 0;
     }
 
-    /** The nodes that serve stripes look the job up by its id, and so need its record. */
+    /** The nodes that serve stripes look the job up by its id, and so need its record. So do {@link LongChunks}. */
     private boolean isSmall(JobPlanner.Checked job) {
         JobPlan plan = plans.of(job);
         return JobPlan.isSentWhole(job.record())
+                && !LongChunks.maySuit(job.job())
                 && ChunkStreams.shareOf(plan).isSmall()
                 && !ResultPath.gainsFor(plan.estimate(), /* siteCores= */ 1).hasStripes();
     }

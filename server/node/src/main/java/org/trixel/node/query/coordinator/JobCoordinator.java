@@ -268,10 +268,10 @@ public final class JobCoordinator {
         }
     }
 
-    /** A reader of single chunks wants them short, and a client that has some from an unrecorded try must get the same ones. */
+    /** A reader of single chunks wants them short. */
     private static SubmitRequest submissionOf(FetchRequest request) {
         return request.getSubmission().toBuilder()
-                .setKeepsUsualChunks(request.hasOnly() || request.getDoneChunksCount() > 0)
+                .setKeepsUsualChunks(request.hasOnly())
                 .build();
     }
 

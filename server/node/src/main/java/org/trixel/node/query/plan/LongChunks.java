@@ -30,7 +30,7 @@ public final class LongChunks {
     /** So that mergers, stripes and sites still share a lone job, and its first values come early. */
     private static final int MIN_CHUNKS = 16;
 
-    /** Far above a small job, whose client may resume it before any record has fixed its chunks. */
+    /** Far above a small job, for which someone waits. */
     private static final long MIN_CELLS = 1_000_000_000;
 
     /** With fewer, the work is the mergers' more than the holders', and wants many mergers. */
@@ -46,11 +46,15 @@ public final class LongChunks {
      * coarser histograms, and running values more rounds in a row.
      */
     static boolean maySuit(JobPlanner.Checked checked, CatalogView catalog) {
-        Job job = checked.job();
-        return job.grouping().count() > (long) MIN_CHUNKS * job.groupsPerChunk()
+        return maySuit(checked.job())
                 && catalog.format() >= FIRST_FORMAT
                 && checked.record().getSnapshot() <= catalog.version()
-                && !checked.record().getDetached()
+                && !checked.record().getDetached();
+    }
+
+    /** By its text and datasets alone. If so, only its record can say how its chunks are numbered. */
+    public static boolean maySuit(Job job) {
+        return job.grouping().count() > (long) MIN_CHUNKS * job.groupsPerChunk()
                 && job.timeGroups() instanceof CalendarPeriods
                 && !job.grouping().isSparse()
                 && job.stages().isEmpty()
