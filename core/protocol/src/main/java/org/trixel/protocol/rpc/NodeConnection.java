@@ -40,8 +40,11 @@ public final class NodeConnection implements AutoCloseable {
     static final Duration QUIET = Duration.ofMillis(500);
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
-    /** However congested this node is, and however much else the other sends meanwhile. */
+    /** However much else the other sends meanwhile. */
     private static final Duration MAX_PING_WAIT = Duration.ofSeconds(20);
+
+    /** Giving up on every node would only add to the work of this one's sockets. */
+    private static final Duration MAX_PING_WAIT_IF_SWAMPED = Duration.ofSeconds(40);
 
     /** For how long a node's word that it is short of processor time is believed. */
     private static final Duration STRETCH_LASTS = Duration.ofSeconds(30);
@@ -245,7 +248,8 @@ public final class NodeConnection implements AutoCloseable {
         if (mayNeedNewPath && (!hasBeenHeard || System.nanoTime() - lastHeardNanos > PATH_LASTS.toNanos())) {
             deadline = Comparators.max(deadline, PING_DEADLINE_ON_NEW_PATH);
         }
-        if (silence.compareTo(deadline) >= 0 || waited.compareTo(MAX_PING_WAIT) >= 0) {
+        Duration most = health.isSwamped() ? MAX_PING_WAIT_IF_SWAMPED : MAX_PING_WAIT;
+        if (silence.compareTo(deadline) >= 0 || waited.compareTo(most) >= 0) {
             throw RpcFailures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
         }
     }
@@ -302,7 +306,7 @@ public final class NodeConnection implements AutoCloseable {
         private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
         private final ClientCall<Q, R> call;
         private final int repliesAhead;
-        private DelayTimer timer = quietTimer;
+        private DelayTimer timer;
         private int repliesOwed;
         private boolean hasHadReply;
 
@@ -315,6 +319,7 @@ public final class NodeConnection implements AutoCloseable {
                     method, limit.addTo(CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor())));
             call.start(this, new Metadata());
             this.repliesAhead = repliesAhead;
+            timer = limit.timer().orElse(quietTimer);
             call.sendMessage(request);
             call.halfClose();
             // Last, so that the socket's thread is woken once for all of this.

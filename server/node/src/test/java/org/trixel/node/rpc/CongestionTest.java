@@ -29,6 +29,7 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.ScanRequest;
 
 /** On one-core machines under a load, a node's own sockets held up all its pings for seconds, while its timers ran on time. */
 @Timeout(60)
@@ -82,6 +83,15 @@ class CongestionTest {
     }
 
     @Test
+    void aScanAtALargeSiteIsGivenUpThoughItIsLookedAtSeldom() {
+        try (GrpcNetwork network = networkThatDelays(NODES, "n7"::equals, Duration.ofMinutes(1))) {
+            assertThatThrownBy(() ->
+                            network.call(NODES.get(7), PeersGrpc.getScanMethod(), ScanRequest.getDefaultInstance()))
+                    .hasMessageContaining("stopped answering");
+        }
+    }
+
+    @Test
     void inALargeFederationAFirstContactMayTakeSeconds() {
         List<Member> many = IntStream.range(0, 300)
                 .mapToObj(node -> new Member("n" + node, "a", "n" + node, 1, 2))
@@ -102,8 +112,11 @@ class CongestionTest {
         Federation federation = new Federation(many, Tiling.DEFAULT);
         try (GrpcNetwork network = networkThatDelays(
                 many, host -> far.stream().anyMatch(node -> node.host().equals(host)), Duration.ofMinutes(1))) {
-            network.follow(Reflection.newProxy(
-                    CatalogView.class, (_, method, _) -> method.getName().equals("format") ? 7 : federation));
+            network.follow(Reflection.newProxy(CatalogView.class, (_, method, _) -> switch (method.getName()) {
+                case "format" -> 7;
+                case "voters" -> List.of();
+                default -> federation;
+            }));
             List<Member> gateways = network.peersAt("b");
             TaskGroup.forEach(
                     gateways,
