@@ -96,18 +96,6 @@ public final class ScanService {
     /** The most tiles that a lane takes ahead, so that their halo supplements share calls. */
     private static final int MAX_TILES_IN_HAND = 64;
 
-    /** Quick tiles share a turn on a core of about this long, since each turn wakes two threads, whose caches are cold. */
-    private static final long NANOS_A_TURN = 2_000_000;
-
-    /** Nobody waits for one tile of a large job. Among many nodes a call has about two, which then take one turn. */
-    private static final long NANOS_A_LONG_TURN = 16_000_000;
-
-    private static final int TILES_OF_A_FIRST_LONG_TURN = 2;
-    private static final int MAX_TILES_A_TURN = 16;
-
-    /** The tiles of a turn are all in memory together. */
-    private static final long BYTES_A_TURN = 2 << 20;
-
     /** An earlier merger would ignore {@link Answer#getCellsReused}. */
     private static final int FIRST_FORMAT_WITH_REUSE_IN_ANSWERS = 9;
 
@@ -220,8 +208,6 @@ public final class ScanService {
         private final ScanTraits traits;
         private final int minEarlyGroups;
 
-        private final int maxTilesATurn;
-        private final boolean takesLongTurns;
         private final Optional<ChunkReuse> reuse;
         private final TileQueue queue;
         private final TileReadAhead readAhead;
@@ -246,10 +232,6 @@ public final class ScanService {
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             traits = traitsByPlan.computeIfAbsent(plan, ScanTraits::of);
             minEarlyGroups = traits.hasFewChunks() ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
-            // Each of several lanes should still get a few turns, or they would not end together.
-            int tilesOfALane = cpu.cores() == 1 ? tiles.size() : tiles.size() / (4 * cpu.cores());
-            maxTilesATurn = traits.needsNoNeighbours() ? Math.clamp(tilesOfALane, 1, MAX_TILES_A_TURN) : 1;
-            takesLongTurns = !share.isSmall();
             queue = traits.isByTrixel() ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
             reuse = traits.loadsAlone() && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
             readAhead = new TileReadAhead(
@@ -260,8 +242,8 @@ public final class ScanService {
         }
 
         private TileInputLoader loaderOf(Tile tile) {
-            return new TileInputLoader(plan, tile, pieces)
-                    .alsoFrom(new SiteReads(sitePieces, supplements, traffic, readsFromSite));
+            return new TileInputLoader(
+                    plan, tile, pieces, Optional.of(new SiteReads(sitePieces, supplements, traffic, readsFromSite)));
         }
 
         /**
@@ -285,7 +267,7 @@ public final class ScanService {
             try {
                 memory.withPreemptibleAccount(share, isLight ? bytes / 4 : bytes, lane::scanTiles);
             } catch (TrixelException e) {
-                if (e.code() == ErrorCode.LIMIT_EXCEEDED && lane.stopSharingTurns()) {
+                if (e.code() == ErrorCode.LIMIT_EXCEEDED && lane.turns.stopSharing()) {
                     runLane(lane);
                     return;
                 }
@@ -323,12 +305,8 @@ public final class ScanService {
             /** Of the covered tiles. */
             private long cellsReused;
 
-            /** By the time and the memory that the last turn took. Cells are no guide: a series reads one of each patch. */
-            private volatile int tilesNextTurn =
-                    takesLongTurns ? Math.min(TILES_OF_A_FIRST_LONG_TURN, maxTilesATurn) : 1;
-
-            private boolean mayShareTurns = true;
-            private boolean isTurnShared;
+            private final TurnSizer turns =
+                    new TurnSizer(traits.needsNoNeighbours() ? tiles.size() : 1, cpu.cores(), share.isSmall());
 
             @SuppressWarnings("NullAway.Init") // Each run of scanTiles sets it first.
             private MemoryAccount account;
@@ -366,7 +344,7 @@ public final class ScanService {
                     }
                 } finally {
                     scans = null;
-                    tilesNextTurn = 1;
+                    turns.startSmall();
                     prefetches.clear();
                     scratch.close();
                     covered.stream()
@@ -375,13 +353,6 @@ public final class ScanService {
                             .forEach(unfinished::add);
                     uncover();
                 }
-            }
-
-            /** Returns whether its last tiles shared a turn, so that each may fit in memory alone. */
-            boolean stopSharingTurns() {
-                boolean wasShared = isTurnShared;
-                mayShareTurns = isTurnShared = false;
-                return wasShared;
             }
 
             private boolean hasTile() {
@@ -394,8 +365,7 @@ public final class ScanService {
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
                 TileInputLoader loader = loaderOf(tile);
-                long bytesBefore = account.total();
-                isTurnShared = false;
+                turns.begin(account.total());
                 loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(first -> {
                     covered.add(item);
                     if (isProbe) {
@@ -403,19 +373,19 @@ public final class ScanService {
                         return;
                     }
                     TileWork work = first.needsCells() ? first : inTurn(() -> withNextSummarised(first));
-                    List<Loaded> turn = withNextSmall(new Loaded(tile, loader, work), bytesBefore + BYTES_A_TURN);
+                    List<Loaded> turn = withNextSmall(new Loaded(tile, loader, work));
                     scan(turn);
-                    long fitting = BYTES_A_TURN * turn.size() / Math.max(1, account.total() - bytesBefore);
-                    tilesNextTurn = Math.clamp(fitting, 1, tilesNextTurn);
+                    turns.tookMemory(turn.size(), account.total());
                 });
             }
 
             /** Loads and covers further tiles, if the last ones were quick. */
-            private List<Loaded> withNextSmall(Loaded first, long maxBytes) {
+            private List<Loaded> withNextSmall(Loaded first) {
                 List<Loaded> turn = new ArrayList<>(List.of(first));
-                int wanted = first.work.needsCells() && mayShareTurns ? tilesNextTurn : 1;
-                for (int taken = 1; taken < wanted && account.total() < maxBytes && mayTakeMore(); taken++) {
-                    isTurnShared = true;
+                for (int taken = 1;
+                        first.work.needsCells() && turns.hasRoom(taken, account.total()) && mayTakeMore();
+                        taken++) {
+                    turns.share();
                     cursor.next().ifPresent(next -> addTo(turn, next));
                 }
                 return turn;
@@ -448,10 +418,7 @@ public final class ScanService {
                         reading.set(each.loader);
                         add(each.tile, each.work);
                     }
-                    long fitting = (takesLongTurns ? NANOS_A_LONG_TURN : NANOS_A_TURN)
-                            * turn.size()
-                            / Math.max(1, took.elapsed().toNanos());
-                    tilesNextTurn = Math.clamp(fitting, 1, maxTilesATurn);
+                    turns.tookTime(turn.size(), took.elapsed());
                     return drainIfDue();
                 };
                 Optional<Partial> partial;
@@ -468,7 +435,7 @@ public final class ScanService {
                     return;
                 }
                 // A refusal of what it sends is not for want of memory.
-                isTurnShared = false;
+                turns.scanned();
                 countRead(turn);
                 for (Loaded each : turn) {
                     cellsReused += each.work.cellsReused();

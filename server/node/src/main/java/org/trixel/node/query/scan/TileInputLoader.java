@@ -1,21 +1,15 @@
 package org.trixel.node.query.scan;
 
 import com.google.common.base.Predicates;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.eval.BoundsFilter;
@@ -29,7 +23,6 @@ import org.trixel.job.group.StampRule;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Box;
-import org.trixel.mesh.TrixelCover;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -41,25 +34,21 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.YieldPoint;
 import org.trixel.node.data.GatheredSupplements;
 import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
-import org.trixel.node.data.SitePieces;
 import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.query.scan.TilePieces.Wanted;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.ReadPlan;
 import org.trixel.piece.cut.HaloSupplements;
-import org.trixel.piece.cut.PieceSplitter;
 
 /**
  * Loads the input for scanning one tile: the driving patches that the tile owns, and each join's partner patches within
- * reach. It reads them through {@link LocalPieces}. Partners come from the tile's own pieces, from its stored halo
+ * reach. It reads them through {@link TilePieces}. Partners come from the tile's own pieces, from its stored halo
  * supplements, or else from supplements that {@link HaloExchange} fetches for this job. A dataset whose tiles are of another
- * size is <i>gathered</i> from the tiles that own its cells, which are read from this site.
+ * size is left to a {@link TileGatherer}.
  *
  * <p>The catalog says which pieces the tile has at the job's snapshot. If one of them is not on this node, loading
  * fails with {@link ErrorCode#DATA_UNAVAILABLE}, so a node never answers from part of a tile. The exception is a piece
@@ -70,9 +59,6 @@ final class TileInputLoader {
 
     private static final Predicate<IngestUnit> EVERY_UNIT = Predicates.alwaysTrue();
 
-    /** A patch, its entry in the header, and its share of the steps. */
-    private static final int BYTES_PER_PATCH = 520;
-
     /** What a tile may fetch before its scan begins. Dozens of scans may be waiting with that much in the page cache. */
     private static final long MAX_EARLY_BYTES = 16 << 20;
 
@@ -82,22 +68,16 @@ final class TileInputLoader {
     private final Tile timeless;
 
     private final TileSize size;
-    private final Map<Join, NearbyTiles> nearbyTiles = new HashMap<>();
-
     private final LocalPieces pieces;
-    private final Set<PieceKey> opened = new HashSet<>();
+    private final Optional<SiteReads> site;
+    private final TilePieces tilePieces;
+    private final Optional<TileGatherer> gatherer;
     private final ReadPlan reads = new ReadPlan(MAX_EARLY_BYTES);
 
     /** The joins that {@link #within} has loaded, with their datasets. */
     private final Map<Join, Dataset> joinsLoaded = new LinkedHashMap<>();
 
     private boolean hasLoadedDriver;
-    private Optional<SiteReads> site = Optional.empty();
-    private final MemoryAccount account = MemoryAccount.current();
-
-    private record Wanted(Predicate<IngestUnit> units, Box places, BiPredicate<StoredBatch, Tile> pieces) {}
-
-    private record Source(StoredBatch batch, Tile leaf) {}
 
     /** Fetches the cells that other tiles own within a halo of a target: see {@link HaloExchange}. */
     interface SupplementSource {
@@ -109,18 +89,16 @@ final class TileInputLoader {
         GatheredSupplements gather(HaloExchange.Target target, Halo reach, BiPredicate<StoredBatch, Tile> isNeeded);
     }
 
-    TileInputLoader(JobPlan plan, Tile tile, LocalPieces pieces) {
+    /** @param site lets it read some pieces that this node lacks */
+    TileInputLoader(JobPlan plan, Tile tile, LocalPieces pieces, Optional<SiteReads> site) {
         this.plan = plan;
         this.tile = tile;
         this.timeless = Tile.timeless(plan.tilings().baseOf(tile).trixel());
         this.size = plan.tilings().sizeOf(tile);
         this.pieces = pieces;
-    }
-
-    /** Lets it read some pieces that this node lacks. */
-    TileInputLoader alsoFrom(SiteReads others) {
-        site = Optional.of(others);
-        return this;
+        this.site = site;
+        tilePieces = new TilePieces(plan, size, pieces, site, reads);
+        gatherer = site.map(others -> new TileGatherer(plan, tile, tilePieces, others));
     }
 
     /** The driver's patches that the tile owns, of those that may have cells of a chunk. */
@@ -142,32 +120,9 @@ final class TileInputLoader {
         Dataset driver = plan.job().driver();
         Wanted wanted =
                 new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot()));
-        return isGathered(driver) ? gatheredDriver(times, wanted) : owned(driver, plan.batches(driver, times), wanted);
-    }
-
-    /** A cell may drive only once, so a stored tile that reaches beyond this one is cut. */
-    private List<Patch> gatheredDriver(TimeRange times, Wanted wanted) {
-        Dataset driver = plan.job().driver();
-        NearbyTiles around = NearbyTiles.within(
-                site.orElseThrow().map(),
-                tile.trixel(),
-                0,
-                plan.tilingOf(driver).level());
-        List<Source> sources = plan.batches(driver, times).stream()
-                .flatMap(batch -> batch.ownedTimes().stream()
-                        .filter(owned -> owned.times().overlaps(times))
-                        .flatMap(owned -> around.leaves(batch, owned.period()))
-                        .filter(leaf -> leaf.overlaps(tile)
-                                && leaf.period().overlaps(times)
-                                && TrixelCover.mayTouch(leaf.trixel(), wanted.places()))
-                        .map(leaf -> new Source(batch, leaf)))
-                .toList();
-        openTogether(sources);
-        return sources.stream()
-                .flatMap(source ->
-                        stored(driver, source.batch(), source.leaf().intersection(tile), source.leaf(), wanted))
-                .filter(Patch::isOwned)
-                .toList();
+        return isGathered(driver)
+                ? gatherer.orElseThrow().driving(times, wanted)
+                : owned(driver, plan.batches(driver, times), wanted);
     }
 
     private boolean isGathered(Dataset dataset) {
@@ -215,14 +170,18 @@ final class TileInputLoader {
                 continue;
             }
             if (batch.halo().covers(reach)) {
-                stored(dataset, batch, home, wanted).forEach(patches::add);
+                tilePieces.stored(dataset, batch, home, wanted).forEach(patches::add);
                 continue;
             }
             // A halo supplement holds the narrower halo's cells too, and no partner may be seen twice.
-            stored(dataset, batch, home, wanted).filter(Patch::isOwned).forEach(patches::add);
+            tilePieces
+                    .stored(dataset, batch, home, wanted)
+                    .filter(Patch::isOwned)
+                    .forEach(patches::add);
             storedSupplement(dataset, batch, home, reach)
                     .ifPresentOrElse(
-                            key -> patches.addAll(visible(open(key, dataset, wanted), dataset, batch, wanted)),
+                            key -> patches.addAll(
+                                    tilePieces.visible(tilePieces.open(key, dataset, wanted), dataset, batch, wanted)),
                             () -> supplementInPlace(dataset, batch, home, reach, wanted)
                                     .ifPresentOrElse(patches::addAll, () -> withoutSupplement.add(batch)));
         }
@@ -233,78 +192,15 @@ final class TileInputLoader {
         return patches;
     }
 
-    /** A long tile's driving steps may be far apart, so it reads only the tiles that one of them reaches. */
     private List<Patch> gatheredPartners(Join join, TimeRange times, List<Patch> driving) {
-        Dataset dataset = join.dataset();
-        Halo reach = plan.reach(join);
-        TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
-        RangeSet<Long> windows = TreeRangeSet.create();
-        driving.stream()
-                .flatMap(TileInputLoader::timesOfSteps)
-                .distinct()
-                .map(stamps -> join.eligibility().stamps().timesOf(stamps.widenedBy(reach.millis())))
-                .forEach(window -> windows.add(Range.closedOpen(window.start(), window.end())));
-        Predicate<TimeRange> isReached =
-                range -> range.overlaps(reached) && windows.intersects(Range.closedOpen(range.start(), range.end()));
-        boolean isByBounds = join.eligibility() instanceof TimeEligibility.Bounds;
-        NearbyTiles around = nearbyTilesOf(join);
-        List<StoredBatch> batches = plan.batches(dataset, reached);
-        List<Source> sources = batches.stream()
-                .flatMap(batch -> batch.ownedTimes().stream()
-                        .filter(owned -> isReached.test(owned.times()))
-                        .flatMap(owned -> around.leaves(batch, owned.period()))
-                        // A step's bounds may reach far from the leaf that owns it.
-                        .filter(leaf -> isByBounds || isReached.test(leaf.period()))
-                        .map(leaf -> new Source(batch, leaf)))
-                .toList();
+        TimeRange reached = join.eligibility().stamps().timesOf(timesReached(join.dataset(), times, plan.reach(join)));
         Wanted wanted = new Wanted(served(join, tile, reached), placesOf(join), plan.piecesNeeded(join, reached));
-        List<Patch> patches = new ArrayList<>(gathered(join, sources, wanted));
-        if (isByBounds) {
-            batches.forEach(batch -> longSteps(join, batch, reached).forEach(patches::add));
+        List<Patch> patches = new ArrayList<>(gatherer.orElseThrow().partners(join, reached, driving, wanted));
+        if (join.eligibility() instanceof TimeEligibility.Bounds) {
+            plan.batches(join.dataset(), reached)
+                    .forEach(batch -> longSteps(join, batch, reached).forEach(patches::add));
         }
         return patches;
-    }
-
-    private static Stream<TimeRange> timesOfSteps(Patch patch) {
-        return IntStream.range(0, patch.stepCount())
-                .mapToObj(step -> patch.unit(step) instanceof IngestUnit.Step unit
-                        ? new TimeRange(unit.time(), unit.time() + 1)
-                        : patch.times());
-    }
-
-    private List<Patch> gathered(Join join, List<Source> all, Wanted wanted) {
-        NearbyTiles around = nearbyTilesOf(join);
-        long millimetres = HaloSupplements.millimetres(join.dataset(), Halo.NONE);
-        List<Source> sources = wanted.places().equals(Box.WORLD)
-                ? all
-                : all.stream()
-                        .filter(source -> TrixelCover.mayBeWithin(source.leaf().trixel(), wanted.places(), millimetres))
-                        .toList();
-        openTogether(sources);
-        return sources.stream()
-                .flatMap(source -> stored(join.dataset(), source.batch(), source.leaf(), wanted))
-                .filter(around::takes)
-                .toList();
-    }
-
-    private NearbyTiles nearbyTilesOf(Join join) {
-        return nearbyTiles.computeIfAbsent(
-                join,
-                _ -> NearbyTiles.within(
-                        site.orElseThrow().map(),
-                        tile.trixel(),
-                        HaloSupplements.millimetres(join.dataset(), plan.reach(join)),
-                        plan.tilingOf(join.dataset()).level()));
-    }
-
-    /** One by one, each piece that this node lacks would wait for a call of its own. */
-    private void openTogether(List<Source> sources) {
-        site.orElseThrow()
-                .prefetch(sources.stream()
-                        .filter(source -> mayRead(source.batch(), source.leaf())
-                                && !pieces.has(new PieceKey(source.batch().id(), source.leaf())))
-                        .map(source -> new SitePieces.Wanted(source.batch(), source.leaf()))
-                        .toList());
     }
 
     /**
@@ -376,7 +272,7 @@ final class TileInputLoader {
                         target.tile(),
                         reach,
                         plan.tilings().of(dataset));
-                patches.addAll(visible(supplement, dataset, batch, wanted));
+                patches.addAll(tilePieces.visible(supplement, dataset, batch, wanted));
             }
         }
         return patches;
@@ -513,18 +409,9 @@ final class TileInputLoader {
         }
     }
 
-    /** Takes a failure of work that read this tile, and throws it again unless a piece is missing or corrupt. */
+    /** See {@link TilePieces#leaveToOthers}. */
     void leaveToOthers(TrixelException e) {
-        if (e.code() != ErrorCode.CANCELLED) {
-            opened.forEach(pieces::forget);
-        }
-        if (e.code() == ErrorCode.CORRUPT_DATA) {
-            // Finds the corrupt piece, so that it is copied again.
-            opened.forEach(pieces::verify);
-            site.ifPresent(SiteReads::doubtAll);
-        } else if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
-            throw e;
-        }
+        tilePieces.leaveToOthers(e);
     }
 
     /** A join by bounds takes long steps from timeless tiles alone, though they are in their own buckets too. */
@@ -554,14 +441,10 @@ final class TileInputLoader {
                     ? site.orElseThrow().map().leavesOver(Tile.timeless(tile.trixel()))
                     : List.of(timeless);
             if (homes.size() == 1) {
-                return stored(join.dataset(), batch, homes.getFirst(), wanted);
+                return tilePieces.stored(join.dataset(), batch, homes.getFirst(), wanted);
             }
         }
-        List<Source> sources = nearbyTilesOf(join)
-                .leaves(batch, TimeRange.ALWAYS)
-                .map(leaf -> new Source(batch, leaf))
-                .toList();
-        return gathered(join, sources, wanted).stream();
+        return gatherer.orElseThrow().timeless(join, batch, wanted).stream();
     }
 
     /** A batch that lies on every node stays whole there, even if its timeless tile is split. */
@@ -574,7 +457,7 @@ final class TileInputLoader {
 
     private List<Patch> owned(Dataset dataset, List<StoredBatch> batches, Wanted wanted) {
         return batches.stream()
-                .flatMap(batch -> stored(dataset, batch, tile, wanted))
+                .flatMap(batch -> tilePieces.stored(dataset, batch, tile, wanted))
                 .filter(Patch::isOwned)
                 .toList();
     }
@@ -617,62 +500,10 @@ final class TileInputLoader {
         }
         return site.orElseThrow()
                 .halos()
-                .inPlace(dataset, batch, home, reach, source -> openAtSite(dataset, batch, source, wanted))
+                .inPlace(dataset, batch, home, reach, source -> tilePieces.openAtSite(dataset, batch, source, wanted))
                 .map(parts -> parts.stream()
-                        .flatMap(part -> visible(part, dataset, batch, wanted).stream())
+                        .flatMap(part -> tilePieces.visible(part, dataset, batch, wanted).stream())
                         .toList());
-    }
-
-    private Piece openAtSite(Dataset dataset, StoredBatch batch, Tile source, Wanted wanted) {
-        PieceKey key = new PieceKey(batch.id(), source);
-        return pieces.has(key)
-                ? open(key, dataset, wanted)
-                : Piece.openWithin(site.orElseThrow().open(batch, source), dataset, wanted.places())
-                        .readBy(reads);
-    }
-
-    private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
-        return stored(
-                dataset,
-                batch,
-                home,
-                mayRead(batch, home) ? site.orElseThrow().map().around(home) : home,
-                wanted);
-    }
-
-    /** What a tile's piece would have, from that of a stored tile around it. */
-    private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
-        if (!batch.has(home)) {
-            return Stream.empty();
-        }
-        try {
-            return visible(pieceOf(dataset, batch, part, home, wanted), dataset, batch, wanted).stream();
-        } catch (TrixelException e) {
-            boolean isLost = e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CORRUPT_DATA;
-            if (isLost && !wanted.pieces().test(batch, home)) {
-                return Stream.empty();
-            }
-            throw e;
-        }
-    }
-
-    private Piece pieceOf(Dataset dataset, StoredBatch batch, Tile part, Tile home, Wanted wanted) {
-        Piece piece = mayRead(batch, home)
-                ? openAtSite(dataset, batch, home, wanted)
-                : open(new PieceKey(batch.id(), home), dataset, wanted);
-        return part.equals(home)
-                ? PieceSplitter.lazily(
-                        home, piece, dataset, batch.halo(), plan.tilings().of(dataset))
-                : PieceSplitter.lazilyTo(
-                        part, piece, dataset, batch.halo(), plan.tilings().of(dataset));
-    }
-
-    /** Whether this node need not have the piece itself. */
-    private boolean mayRead(StoredBatch batch, Tile home) {
-        return site.isPresent()
-                && (home.isTimeless()
-                        ? batch.isPlaced()
-                        : site.get().readsTimed() || plan.tilings().sizeOf(home) != size);
     }
 
     /** Swaths are not narrowed, since the maps of their nearest partners serve jobs of any region. */
@@ -680,30 +511,5 @@ final class TileInputLoader {
         return join.dataset().schema().geometry() instanceof RectilinearGrid
                 ? JoinMatchers.reachAround(plan.job().region(), join)
                 : Box.WORLD;
-    }
-
-    /**
-     * A tile of a fine grid has millions of patches. So one header is in hand at a time, and only those in reach are
-     * kept.
-     */
-    private List<Patch> visible(Piece piece, Dataset dataset, StoredBatch batch, Wanted wanted) {
-        YieldPoint.offer();
-        long headerBytes = piece.bytesHeld();
-        // Its patches, until those out of reach are dropped, take up to half as much as the header.
-        account.raiseTo(MemoryUse.HEADER, 3 * headerBytes / 2);
-        List<Patch> all = piece.patches(dataset, unit -> batch.isVisible(unit, plan.snapshot()), wanted.units());
-        List<Patch> kept = wanted.places().equals(Box.WORLD)
-                ? all
-                : all.stream()
-                        .filter(patch -> patch.extent().overlaps(wanted.places()))
-                        .toList();
-        account.add(MemoryUse.PATCHES, kept.size() * Math.max(BYTES_PER_PATCH, headerBytes / Math.max(1, all.size())));
-        return kept;
-    }
-
-    private Piece open(PieceKey key, Dataset dataset, Wanted wanted) {
-        opened.add(key);
-        return pieces.openCached(key, bytes -> Piece.openWithin(bytes, dataset, wanted.places()))
-                .readBy(reads);
     }
 }

@@ -310,7 +310,8 @@ public final class TrixelSummaryService {
                             account -> cpu.compute(
                                     share,
                                     () -> account.call(() -> {
-                                        TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
+                                        TileInputLoader loader =
+                                                new TileInputLoader(plan, tile, pieces, Optional.empty());
                                         var summary = loader.attempt(() -> TrixelSummary.of(
                                                 join, trixel, loader.ownedPartners(join, times), steps));
                                         traffic.countRead(loader.bytesRead());
