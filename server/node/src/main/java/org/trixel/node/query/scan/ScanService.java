@@ -305,8 +305,7 @@ public final class ScanService {
             /** Of the covered tiles. */
             private long cellsReused;
 
-            private final TurnSizer turns =
-                    new TurnSizer(traits.needsNoNeighbours() ? tiles.size() : 1, cpu.cores(), share.isSmall());
+            private final TurnSizer turns = new TurnSizer(traits.needsNoNeighbours(), cpu.cores(), share.isSmall());
 
             @SuppressWarnings("NullAway.Init") // Each run of scanTiles sets it first.
             private MemoryAccount account;
@@ -382,9 +381,7 @@ public final class ScanService {
             /** Loads and covers further tiles, if the last ones were quick. */
             private List<Loaded> withNextSmall(Loaded first) {
                 List<Loaded> turn = new ArrayList<>(List.of(first));
-                for (int taken = 1;
-                        first.work.needsCells() && turns.hasRoom(taken, account.total()) && mayTakeMore();
-                        taken++) {
+                for (int taken = 1; first.work.needsCells() && mayTakeMore(taken); taken++) {
                     turns.share();
                     cursor.next().ifPresent(next -> addTo(turn, next));
                 }
@@ -395,8 +392,9 @@ public final class ScanService {
              * The end of a trixel may call for a partial, which lets a band be finished. Where each has one tile, every turn ends
              * with one.
              */
-            private boolean mayTakeMore() {
-                return !queue.isEmpty() && !(traits.hasFewChunks() && cursor.hasEndedARunOfSeveral());
+            private boolean mayTakeMore(int taken) {
+                return turns.hasRoom(taken, queue.size(), account.total())
+                        && !(traits.hasFewChunks() && cursor.hasEndedARunOfSeveral());
             }
 
             private void addTo(List<Loaded> turn, int item) {

@@ -69,6 +69,10 @@ final class TileQueue {
         return left == 0;
     }
 
+    synchronized int size() {
+        return left;
+    }
+
     Cursor newCursor() {
         return new Cursor();
     }

@@ -15,22 +15,23 @@ final class TurnSizer {
 
     private static final int TILES_OF_A_FIRST_LONG_TURN = 2;
     private static final int MAX_TILES = 16;
+    private static final int MIN_TURNS_A_CORE = 4;
 
     /** The tiles of a turn are all in memory together. */
     private static final long MAX_BYTES = 2 << 20;
 
     private final Duration length;
-    private int maxTiles;
+    private final int cores;
+    private boolean mayShare;
     private volatile int nextTiles;
     private long bytesBefore;
     private boolean isShared;
 
-    /** @param tiles how many of the request's may share turns */
-    TurnSizer(int tiles, int cores, boolean isSmallJob) {
-        // Each of several lanes should still get a few turns, or they would not end together.
-        maxTiles = Math.clamp(cores == 1 ? tiles : tiles / (4 * cores), 1, MAX_TILES);
+    TurnSizer(boolean mayShare, int cores, boolean isSmallJob) {
+        this.mayShare = mayShare;
+        this.cores = cores;
         length = isSmallJob ? SHORT_TURN : LONG_TURN;
-        nextTiles = isSmallJob ? 1 : Math.min(TILES_OF_A_FIRST_LONG_TURN, maxTiles);
+        nextTiles = isSmallJob ? 1 : TILES_OF_A_FIRST_LONG_TURN;
     }
 
     /** Before a turn's first tile is loaded. */
@@ -39,8 +40,18 @@ final class TurnSizer {
         isShared = false;
     }
 
-    boolean hasRoom(int tiles, long bytesHeld) {
-        return tiles < nextTiles && bytesHeld - bytesBefore < MAX_BYTES;
+    /**
+     * Guided self-scheduling: turns shrink as the tiles run out, so that the cores end together.
+     *
+     * @param tiles of the turn so far
+     * @param tilesLeft that no lane has taken
+     */
+    boolean hasRoom(int tiles, int tilesLeft, long bytesHeld) {
+        int fairTiles = cores == 1 ? MAX_TILES : (tiles + tilesLeft) / (MIN_TURNS_A_CORE * cores);
+        return mayShare
+                && tilesLeft > 0
+                && tiles < Math.min(nextTiles, fairTiles)
+                && bytesHeld - bytesBefore < MAX_BYTES;
     }
 
     /** Before a further tile is loaded. */
@@ -54,7 +65,7 @@ final class TurnSizer {
     }
 
     void tookTime(int tiles, Duration took) {
-        nextTiles = Math.clamp(length.toNanos() * tiles / Math.max(1, took.toNanos()), 1, maxTiles);
+        nextTiles = Math.clamp(length.toNanos() * tiles / Math.max(1, took.toNanos()), 1, MAX_TILES);
     }
 
     void tookMemory(int tiles, long bytesHeld) {
@@ -70,8 +81,7 @@ final class TurnSizer {
     boolean stopSharing() {
         boolean wasShared = isShared;
         isShared = false;
-        maxTiles = 1;
-        nextTiles = 1;
+        mayShare = false;
         return wasShared;
     }
 }
