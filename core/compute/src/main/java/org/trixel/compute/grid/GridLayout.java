@@ -79,6 +79,9 @@ final class GridLayout {
     private List<long[]> findSections() {
         int height = Math.ceilDiv(GridPatch.ROWS, partsFor(RowMap::blocksDown));
         int width = Math.ceilDiv(GridPatch.COLUMNS, partsFor(RowMap::blocksAcross));
+        if (height == GridPatch.ROWS && width == GridPatch.COLUMNS) {
+            return RowBitmaps.isEmpty(placement.inChunk()) ? List.of() : List.of(placement.inChunk());
+        }
         List<long[]> found = new ArrayList<>();
         for (int top = 0; top < GridPatch.ROWS; top += height) {
             for (int left = 0; left < GridPatch.COLUMNS; left += width) {

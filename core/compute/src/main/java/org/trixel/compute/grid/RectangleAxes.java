@@ -64,6 +64,8 @@ final class RectangleAxes {
     private final SpaceGroups space;
     private final Box region;
     private final List<Optional<StencilFinder>> finders;
+
+    // By the rectangle's number along the axis: multiples of 64 would all fall in one bucket of the hash table.
     private final RecentValues<Integer, Rows> rows = new RecentValues<>(MAX_KEPT, (_, _) -> 1);
     private final RecentValues<Integer, Columns> columns = new RecentValues<>(MAX_KEPT, (_, _) -> 1);
 
@@ -85,8 +87,8 @@ final class RectangleAxes {
     }
 
     Rows rowsFrom(int firstRow) {
-        return rows.get(firstRow, first -> {
-            int[] latitudes = map(GridPatch.ROWS, row -> grid.latitude(Math.min(first + row, grid.rows() - 1)));
+        return rows.get(firstRow / GridPatch.ROWS, _ -> {
+            int[] latitudes = map(GridPatch.ROWS, row -> grid.latitude(Math.min(firstRow + row, grid.rows() - 1)));
             return new Rows(
                     latitudes,
                     Groups.of(map(GridPatch.ROWS, row -> groupRowOf(latitudes[row]))),
@@ -97,9 +99,9 @@ final class RectangleAxes {
     }
 
     Columns columnsFrom(int firstColumn) {
-        return columns.get(firstColumn, first -> {
-            int[] longitudes =
-                    map(GridPatch.COLUMNS, column -> grid.longitude(Math.min(first + column, grid.columns() - 1)));
+        return columns.get(firstColumn / GridPatch.COLUMNS, _ -> {
+            int[] longitudes = map(
+                    GridPatch.COLUMNS, column -> grid.longitude(Math.min(firstColumn + column, grid.columns() - 1)));
             return new Columns(
                     longitudes,
                     Groups.of(map(GridPatch.COLUMNS, column -> groupColumnOf(longitudes[column]))),

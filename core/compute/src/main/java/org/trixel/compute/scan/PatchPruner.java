@@ -1,9 +1,13 @@
 package org.trixel.compute.scan;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.group.Chunk;
 import org.trixel.mesh.Box;
+import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 
 /**
@@ -20,8 +24,14 @@ public final class PatchPruner {
     }
 
     public List<Patch> patchesOf(TileInput tile) {
-        return tile.driving().stream()
-                .filter(patch -> chunk.mayTouch(patch.times()) && box.overlaps(patch.extent()))
-                .toList();
+        List<Patch> kept = new ArrayList<>(tile.driving().size());
+        // A piece's patches have only a few ranges of times, and each test takes calendar arithmetic.
+        Map<TimeRange, Boolean> touches = new HashMap<>();
+        for (Patch patch : tile.driving()) {
+            if (touches.computeIfAbsent(patch.times(), chunk::mayTouch) && box.overlaps(patch.extent())) {
+                kept.add(patch);
+            }
+        }
+        return kept;
     }
 }

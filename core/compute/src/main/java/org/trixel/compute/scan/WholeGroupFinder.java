@@ -1,5 +1,6 @@
 package org.trixel.compute.scan;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -82,15 +83,27 @@ public final class WholeGroupFinder {
                 .mapToLong(period -> chunk.keyOf(period, chunk.firstCategory(), 0))
                 .toArray();
         cover.clear();
+        GridPatch previous = null;
         for (Patch patch : wholeSlices.length == 0 ? List.<Patch>of() : tile.driving()) {
             GridPatch grid = (GridPatch) patch;
-            long[] rows = cover.computeIfAbsent(
-                    new Corner(grid.firstRow(), grid.firstColumn()), _ -> new long[GridPatch.ROWS]);
-            for (int row = 0; row < GridPatch.ROWS; row++) {
-                rows[row] |= grid.rowMask(row);
+            if (previous == null || !haveSameCells(grid, previous)) {
+                long[] rows = cover.computeIfAbsent(
+                        new Corner(grid.firstRow(), grid.firstColumn()), _ -> new long[GridPatch.ROWS]);
+                long[] cells = grid.rowMasks();
+                for (int row = 0; row < GridPatch.ROWS; row++) {
+                    rows[row] |= cells[row];
+                }
             }
+            previous = grid;
         }
         cover.forEach(this::addEndingIn);
+    }
+
+    /** The runs of steps of one rectangle follow each other. */
+    private static boolean haveSameCells(GridPatch one, GridPatch other) {
+        return one.firstRow() == other.firstRow()
+                && one.firstColumn() == other.firstColumn()
+                && Arrays.equals(one.rowMasks(), other.rowMasks());
     }
 
     /** Most patches have the steps of one shortly before. */
