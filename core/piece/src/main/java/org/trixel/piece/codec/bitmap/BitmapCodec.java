@@ -21,7 +21,7 @@ public final class BitmapCodec {
     static final int PLAIN = 2;
 
     /** For patchy fields: see {@link EdgeCodedBitmap}. */
-    public static final int EDGES = 3;
+    static final int EDGES = 3;
 
     private BitmapCodec() {}
 

@@ -55,7 +55,7 @@ public final class FrameBitmaps {
         if ((flags & BitmapCodec.FORM_MASK) != BitmapCodec.EMPTY && missing == NO_CELLS) {
             missing = new long[BitStreams.WORDS];
         }
-        if (nonZeroFormIn(flags) != BitmapCodec.EMPTY && nonZero == NO_CELLS) {
+        if (nonZero == NO_CELLS) {
             nonZero = new long[BitStreams.WORDS];
         }
         missingForm = read(in, flags & BitmapCodec.FORM_MASK, missingBefore, missing);
@@ -84,10 +84,8 @@ public final class FrameBitmaps {
         return missing;
     }
 
-    @SuppressWarnings("ReferenceEquality") // NO_CELLS is a sentinel.
     public long[] nonZero() {
         if (nonZeroForm == STALE) {
-            nonZero = nonZero == NO_CELLS ? new long[BitStreams.WORDS] : nonZero;
             requireNonNull(planes).findNonZeros(nonZero);
             nonZeroForm = BitmapCodec.PLAIN;
         }

@@ -10,7 +10,6 @@ import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.Corruption;
-import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.BitmapCodec;
@@ -49,13 +48,13 @@ public final class FrameReader {
 
     public FrameReader(BlockBuffer block, int frameCount, CellMask cells) {
         in = DifferencedBlock.open(block, frameCount, cells);
-        this.starts = new int[frameCount + 1];
-        // Each holds its frame's length at first.
+        int[] lengths = new int[frameCount];
         for (int frame = 0; frame < frameCount; frame++) {
-            starts[frame] = in.readCount();
+            lengths[frame] = in.readCount();
         }
+        this.starts = new int[frameCount + 1];
         for (int frame = 0; frame < frameCount; frame++) {
-            starts[frame] = in.skip(starts[frame]);
+            starts[frame] = in.skip(lengths[frame]);
         }
         in.expectEnd();
         this.starts[frameCount] = in.skip(0);
@@ -255,13 +254,6 @@ public final class FrameReader {
     boolean mayHavePlainFloats(int frame) {
         int first = in.array()[starts[frame]] & 0xFF;
         return FrameBitmaps.planesIn(first) == 0 && first >> FrameEncoder.CODING_SHIFT < ValueCoding.FLOAT64.ordinal();
-    }
-
-    /** Whether the first bytes of two frames show that they have codes for different cells. The cursor does not move. */
-    boolean beginWithOtherCells(int one, int other) {
-        byte[] bytes = in.array();
-        return FrameBitmaps.nonZeroFormIn(bytes[starts[one]]) == BitmapCodec.EDGES
-                && LittleEndian.intAt(bytes, starts[one] + 1) != LittleEndian.intAt(bytes, starts[other] + 1);
     }
 
     /** Tells from any frame's flags alone. The cursor does not move. */

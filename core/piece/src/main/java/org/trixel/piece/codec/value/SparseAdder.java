@@ -103,9 +103,6 @@ public final class SparseAdder {
 
     /** A dense field has as many non-zero cells at the last step as at the first, and is quicker to sum by rank. */
     public static boolean suits(StoredFrames stored, int from, int to) {
-        if (stored.frames().beginWithOtherCells(stored.frameOfStep()[to - 1], stored.frameOfStep()[from])) {
-            return true;
-        }
         FrameReader frame = stored.at(to - 1);
         int count = frame.hasPlanes() ? 0 : frame.nonZeroCount();
         boolean mayBeDense = frame.hasOnlyNonZeros() || count >= CellMask.MAX_CELLS / 4;
