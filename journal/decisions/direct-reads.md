@@ -75,6 +75,8 @@ Jobs that bypass the cache keep short turns, since a hundred waiting scans with 
 
 ## What is next
 
+The last two were later [profiled, and not built](around-the-loops.md#wrong-guesses).
+
 1. **Fewer calls.** With chunks four times as long, so eight tiles a call, the four nodes' virtual threads took 369 ms for 760, their sockets 211 for 486, and they sent 499 packets for 806.
    It needs a flag in the job's record, since all nodes must number chunks alike. Only real machines can show what it costs a lone job's tail, and the mergers' memory.
 2. **One read for a whole piece**, when a job reads nearly all of it. A cold piece now takes two look-ups, a read of its header's page, three small reads from the cache, and a second loading if it was read ahead: by the profile, 0.3 to 0.45 ms a tile.

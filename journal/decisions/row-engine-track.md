@@ -14,6 +14,7 @@ The aim was one engine for rectilinear grids, in place of today's fast paths, an
 | Regridding and running values in the engine | Tried, and 2 to 3 times slower than `series` | | `groups-and-packing.md` |
 | Moving windows, shared histograms, pairs and running values, in the engine that we have | In the product: 1.2 to 11 times as quick. The main job gained 2%. | | [the slowest shapes](slowest-shapes.md) |
 | Deleting the old fast paths | Five were switched off in turn, and each still gains. | | [the same](slowest-shapes.md#which-fast-paths-still-earn-their-lines) |
+| Opening pieces, layouts, partials and idle cores | Profiled warm, cold and on real machines: about 1.5% gained, and shorter last turns. Direct reads were deleted. | | [around the loops](around-the-loops.md) |
 | A node of one core warm in 10 s | Not begun, and not measured again | | |
 
 Commit 934f32e9 is the whole product with an earlier state of both in it. Commit 76af8934 took them out, so revert that one before merging the others.
@@ -29,7 +30,7 @@ Two faults must be dealt with before either comes back.
 ## What is next
 
 1. **Take the shapes that are still slow:** quantiles by cell over many tiles, fine groups, and windows in space. [Their page](slowest-shapes.md#what-is-left) says where the time goes.
-2. **For the main job, work outside the scan.** The scan has about a quarter of its time to give, and no loop has over 7% of it.
+2. **For the main job, time its start and its end on a quiet machine.** The scan has about a quarter of its time to give, no loop has over 7% of it, and [all the work around the loops](around-the-loops.md) is about 13% of a warm node's.
 3. **Bring the engine back only for the bytes of smooth fields,** which strips cut by a fifth. Leave sparse fields and masks to `GridScanner`. Set it beside `GridScanner` after each of these, and stop if it does not gain:
    - Mend the take-over.
    - Walk a band of patches together, as the prototype does. That shares a line's calls among them, and a window then decodes each line once, not three times.
