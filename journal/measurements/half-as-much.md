@@ -51,3 +51,7 @@ It did not call itself slow, since it judged that by its scans. The small run ha
 
 **Two of 35,600 jobs and ingests failed, both with a clear error, and both at such a node.** They had been stuck for minutes, and ended within 31 s of the kill of 16 of one site's 164 nodes, a voter among them.
 Nothing that began after the kill failed. In the 30 s after it the small jobs' p99 was 7.1 s. Ingests waited behind each other, for up to four minutes.
+
+## The second run on 492
+
+Its question was written first: with [fewer calls, and a merger that does not multiply them](../decisions/long-chunks.md), does any node still overload itself, and do the others still idle?
