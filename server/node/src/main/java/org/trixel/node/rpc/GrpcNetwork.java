@@ -29,6 +29,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.DelayTimer;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -64,6 +65,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     private static final Duration LATE_TOGETHER = Duration.ofSeconds(1);
 
+    /**
+     * At a large site a merger has hundreds of scans open, which wait for seconds. Their holders send signs, and a small job
+     * has a timer of its own, so waking and pinging for each twice a second would only cost both ends.
+     */
+    private static final int MIN_NODES_FOR_SELDOM_LOOKS = 20;
+
+    private final DelayTimer seldomLooks = new DelayTimer(Duration.ofSeconds(2));
     private final Member self;
     private final Dialer dialer;
     private final RpcRoutes routes;
@@ -79,7 +87,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Semaphore longShots = new Semaphore(MAX_LONG_SHOTS);
     private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
-    private volatile Predicate<Member> isVoter = _ -> false;
+    private volatile Supplier<List<Member>> voters = List::of;
     private volatile IntSupplier format = () -> 0;
     private volatile DoubleUnaryOperator siteRepairRate = configured -> configured;
     private volatile Gateways knownGateways;
@@ -109,7 +117,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         this.routes = routes;
         this.repairRateLimiter = new RepairRateLimiter(() -> siteRepairRate.applyAsDouble(repairBytesPerSecond)
                 / Math.max(1, members.get().membersAt(self.site()).size()));
-        knownGateways = new Gateways(initialMembers, self);
+        knownGateways = new Gateways(initialMembers, List.of(), self);
         new CallForwarder(this, routes, this::presentMember).route();
         news.route(routes);
     }
@@ -118,7 +126,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     public void follow(CatalogView catalog) {
         members = catalog::federation;
         format = catalog::format;
-        isVoter = node -> catalog.voters().contains(node);
+        voters = catalog::voters;
     }
 
     /** @param mbit takes the place of the configured rate of repairs whenever it is above 0 */
@@ -166,7 +174,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public <Q, R> void stream(
             Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
-        callLimits.run(to, method, limit -> stream(to, method, request, repliesAhead, limit, replies));
+        if (method.equals(PeersGrpc.getScanMethod()) && site().size() >= MIN_NODES_FOR_SELDOM_LOOKS) {
+            stream(to, method, request, repliesAhead, StallLimit.noneWatchedBy(seldomLooks), replies);
+        } else {
+            callLimits.run(to, method, limit -> stream(to, method, request, repliesAhead, limit, replies));
+        }
     }
 
     @Override
@@ -382,8 +394,9 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private Gateways gateways() {
         Federation federation = members.get();
         Gateways known = knownGateways;
-        if (!known.areOf(federation)) {
-            known = new Gateways(federation, self);
+        List<Member> seated = voters.get();
+        if (!known.areOf(federation, seated)) {
+            known = new Gateways(federation, seated, self);
             knownGateways = known;
         }
         return known;
@@ -516,7 +529,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
      * those between gateways or voters.
      */
     public Channel channel(Member member) {
-        if (isAtThisSite(member) || isUsualGateway(member) || (isVoter.test(self) && isVoter.test(member))) {
+        if (isAtThisSite(member) || isUsualGateway(member) || voters.get().containsAll(List.of(self, member))) {
             return connection(member).channel();
         }
         return briefChannels.computeIfAbsent(member, _ -> dialer.dialBriefly(member.host(), member.port()));

@@ -3,6 +3,7 @@ package org.trixel.node.rpc;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -53,8 +55,9 @@ public final class ScatterGather<T> {
     private static final Duration TICKS_LAST = Duration.ofSeconds(1);
     private static final Duration TRIP_TO_ANOTHER_SITE = Duration.ofMillis(250);
     private static final Duration SLOW_READ = Duration.ofSeconds(5);
-    /** Slowness alone sends work to another site only when it has lasted this many times too long. */
-    private static final int CROSS_SITE_HEDGE_FACTOR = 5;
+
+    /** Slowness alone sends work over a link between sites only when it has lasted this many times too long. */
+    public static final int CROSS_SITE_HEDGE_FACTOR = 5;
 
     /**
      * Retries are batched: the items that one node lacks wait so long for the other calls to end. Otherwise each call's
@@ -62,8 +65,20 @@ public final class ScatterGather<T> {
      */
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
+    /**
+     * Each late call's items have many other holders, so hedging multiplies calls. If it is this node that is late, all its
+     * calls seem so. See {@code journal/decisions/long-chunks.md}.
+     */
+    private static final int MAX_HEDGES_UNDER_WAY = 32;
+
+    /** A straggler with many items is looked at less often, since each is looked up again. */
+    private static final int ITEMS_A_PAUSE = 32;
+
     /** So long after a node has failed, it may be asked again for the items that a straggler still has. */
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(3);
+
+    private static final Set<ErrorCode> SAY_NOTHING_OF_ITEMS =
+            Set.of(ErrorCode.OVERLOADED, ErrorCode.NODE_UNREACHABLE, ErrorCode.CATALOG_UNAVAILABLE);
 
     /** One call to one node. It may end, or throw, before it has answered for all its items. */
     public interface Task<T> {
@@ -77,6 +92,9 @@ public final class ScatterGather<T> {
          * An answer that covers any item a second time is rejected whole.
          */
         void accept(List<Integer> indices, Runnable use);
+
+        /** The node has said that it works on the task, or waits in a line that moves. */
+        default void noteSign() {}
     }
 
     private final PeerNetwork network;
@@ -96,6 +114,9 @@ public final class ScatterGather<T> {
 
     /** Not answered yet. Any thread may read it. */
     private final Set<Item> open = ConcurrentHashMap.newKeySet();
+
+    /** Those of them that have been stranded. Any thread may read it. */
+    private final Set<Item> onceStranded = ConcurrentHashMap.newKeySet();
 
     /** The nodes that have failed an attempt. */
     private final Map<Member, IdleTimeout> resting = new HashMap<>();
@@ -213,10 +234,13 @@ public final class ScatterGather<T> {
         return open.stream().map(item -> item.value).toList();
     }
 
-    /** Likewise, but only the items that every node has failed to answer for at least once. */
+    /**
+     * Likewise, but only the items that every node has failed to answer for at least once. An item is not lacking while a node
+     * works on it that was only busy or out of reach before.
+     */
     public List<T> lacking() {
-        return open.stream()
-                .filter(item -> item.wasStranded)
+        return onceStranded.stream()
+                .filter(item -> !item.isWorkedOn())
                 .map(item -> item.value)
                 .toList();
     }
@@ -241,21 +265,26 @@ public final class ScatterGather<T> {
     }
 
     private void hedge(TaskGroup taskGroup) {
+        long room = MAX_HEDGES_UNDER_WAY
+                - running.stream()
+                        .filter(attempt -> attempt.isHedge && !attempt.hasLost())
+                        .count();
         for (Attempt attempt : List.copyOf(running)) {
             // A starved node hears everyone late, and a second copy of the work would only starve it more.
             Duration quiet = attempt.quiet
                     .elapsed()
                     .dividedBy(Math.round(network.health().factor()));
             Duration atWork = network.isAtThisSite(attempt.node) ? quiet : quiet.minus(TRIP_TO_ANOTHER_SITE);
-            if (stragglerDetector == null || !attempt.nextHedge.isOver()) {
+            if (stragglerDetector == null || room <= 0 || !attempt.nextHedge.isOver()) {
                 continue;
             }
             // At a saturated site others' verdicts are often wrong, and a large job's scans are costly to do twice.
             boolean isSure = stragglerDetector.isLate(quiet)
-                    || network.isSilent(attempt.node)
+                    || (network.isSilent(attempt.node) && !isHeldBack())
                     || (stragglerDetector.areBrief() && network.fitnessOf(attempt.node) == Fitness.DOWN);
             if (isSure || (!attempt.isHedge && stragglerDetector.isInTail(atWork))) {
-                attempt.nextHedge = new IdleTimeout(PAUSE);
+                attempt.nextHedge = new IdleTimeout(Comparators.min(
+                        REST_AFTER_FAILURE, PAUSE.multipliedBy(Math.ceilDiv(attempt.items.size(), ITEMS_A_PAUSE))));
                 if (stragglerDetector.areBrief() && !attempt.wasDoubted) {
                     // The call may end before its connection would ping, and a frozen node would then be asked for
                     // ever.
@@ -266,10 +295,18 @@ public final class ScatterGather<T> {
                 if (!isOnBudget || outstandingRequests.mayHedge()) {
                     int before = running.size();
                     hedge(attempt, stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR)), taskGroup);
+                    room -= running.size() - before;
                     outstandingRequests.hedged(isOnBudget ? running.size() - before : 0);
                 }
             }
         }
+    }
+
+    /** Whether the work is heavy, and the lateness probably this node's own. More calls would only make it later. */
+    private boolean isHeldBack() {
+        return stragglerDetector != null
+                && !stragglerDetector.areBrief()
+                && network.health().isCongested();
     }
 
     private void hedge(Attempt straggler, boolean isVeryLate, TaskGroup taskGroup) {
@@ -286,7 +323,13 @@ public final class ScatterGather<T> {
         if (ended.failure != null || resting.containsKey(ended.node)) {
             resting.put(ended.node, new IdleTimeout(REST_AFTER_FAILURE));
         }
-        ended.items.forEach(item -> item.askedBy.remove(ended));
+        boolean wasOnlyBusy = ended.failure instanceof TrixelException e && SAY_NOTHING_OF_ITEMS.contains(e.code());
+        for (Item item : ended.items) {
+            item.askedBy.remove(ended);
+            if (!wasOnlyBusy && !item.answered) {
+                item.deniedBy.addIfAbsent(ended.node);
+            }
+        }
         List<Item> left = ended.items.stream()
                 .filter(item -> !item.answered && item.askedBy.isEmpty())
                 .toList();
@@ -309,7 +352,7 @@ public final class ScatterGather<T> {
             boolean didAll = ended.failure == null && ended.offered.cardinality() == ended.items.size();
             (didAll ? onOvertaken : onRetry).run();
         }
-        if (ended.failure != null) {
+        if (ended.failure != null && !isHeldBack()) {
             retryDelay = new IdleTimeout(Duration.ZERO);
         } else if (leftovers.isEmpty()) {
             retryDelay = new IdleTimeout(network.health().stretch(MAX_RETRY_DELAY));
@@ -331,6 +374,7 @@ public final class ScatterGather<T> {
             List<T> parts = partsOf.apply(item.value);
             if (!parts.contains(item.value)) {
                 open.remove(item);
+                onceStranded.remove(item);
             }
             for (T part : parts) {
                 items.add(part.equals(item.value) ? item : new Item(part));
@@ -347,7 +391,7 @@ public final class ScatterGather<T> {
             if (item.askedBy.isEmpty() && item.bug != null) {
                 throw item.bug;
             } else if (item.askedBy.isEmpty()) {
-                item.wasStranded = true;
+                onceStranded.add(item);
                 stranded.add(item);
             }
         }
@@ -409,16 +453,22 @@ public final class ScatterGather<T> {
         final T value;
         final Set<Member> tried = ConcurrentHashMap.newKeySet();
         /** The attempts that still run, oldest first. */
-        final List<Attempt> askedBy = new ArrayList<>();
+        final List<Attempt> askedBy = new CopyOnWriteArrayList<>();
+
+        /** The nodes that have taken up a call for it, and have left it out. */
+        final CopyOnWriteArrayList<Member> deniedBy = new CopyOnWriteArrayList<>();
 
         volatile boolean answered;
-        volatile boolean wasStranded;
         /** A node failed on it in a way that waiting is unlikely to mend. */
         @Nullable
         TrixelException bug;
 
         Item(T value) {
             this.value = value;
+        }
+
+        boolean isWorkedOn() {
+            return askedBy.stream().anyMatch(attempt -> attempt.hasGivenASign && !deniedBy.contains(attempt.node));
         }
     }
 
@@ -438,6 +488,7 @@ public final class ScatterGather<T> {
         Throwable failure;
 
         volatile int accepted;
+        volatile boolean hasGivenASign;
 
         /** Whether its node was suspect when it was asked. */
         private final boolean isLastResort;
@@ -462,11 +513,18 @@ public final class ScatterGather<T> {
             Stopwatch whole = new Stopwatch();
             outstandingRequests.asked(node, items.size());
             try {
-                task.ask(
-                        node,
-                        items.stream().map(item -> item.value).toList(),
-                        (indices, use) -> accept(
-                                indices, Thread.currentThread().equals(own) ? use : () -> runApart(use, taskGroup)));
+                task.ask(node, items.stream().map(item -> item.value).toList(), new Answers() {
+                    @Override
+                    public void accept(List<Integer> indices, Runnable use) {
+                        Attempt.this.accept(
+                                indices, Thread.currentThread().equals(own) ? use : () -> runApart(use, taskGroup));
+                    }
+
+                    @Override
+                    public void noteSign() {
+                        hasGivenASign = true;
+                    }
+                });
                 if (stragglerDetector != null && accepted == items.size()) {
                     stragglerDetector.finishedIn(whole.elapsed());
                     outstandingRequests.earnHedge();
@@ -553,6 +611,7 @@ public final class ScatterGather<T> {
                 outstandingRequests.settled(node, covered.size());
                 covered.forEach(item -> item.answered = true);
                 covered.forEach(open::remove);
+                covered.forEach(onceStranded::remove);
             }
             idleTimeout.progressed();
         }
