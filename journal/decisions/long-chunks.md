@@ -31,6 +31,9 @@ The machine had a load of 150 on 32 cores, so **wall times, of 4 to 8 s at every
 
 So four times the length took 20 to 31% off the nodes' processor time, while they were still warming. A lone job's time to its first and last byte, and the length of 8, were not measured.
 
+With the product's own rule, 20 local nodes gave a job of 3.2e9 cells 17 chunks for 32. It had the bits of the same job submitted, also with a node frozen.
+A trial build that doubled every chunk that it could passed 50 schedules of the simulation. The committed simulation is too small to reach long chunks, and so are the end-to-end tests.
+
 **Stripes had to round differently.** Ten years in long chunks leave each stripe about seven. Each gave the other sites two and kept three, so one site would have done 43% of the work. Now each stripe rounds in its own way.
 
 ### Not built
@@ -43,7 +46,7 @@ So four times the length took 20 to 31% off the nodes' processor time, while the
 
 At a site of 20 nodes or more, the catalog's leader tells its site that it leads, by the notice that a warming node uses. It is then asked last for scans, merges, stripes and hedges, and its pings tell clients and other sites so.
 Other sites have no copy of that table, so they leave all of such a site's voters out of their gateways. A seat that moves then shifts many gateways, as a new member always did.
-Sparing all five voters from large scans, as a site of 100 does, would have cost 8% of a site of 60. The gain was not measured.
+Sparing all five voters from large scans, as a site of 100 does, would have cost 8% of a site of 60. On 20 local nodes, the six that we asked each counted one node as asked last. The gain was not measured.
 
 ## The merger that drowned
 
@@ -52,7 +55,7 @@ their one thread shares the core with 16 carriers. We read it as follows. All ho
 
 | change | |
 |---|---|
-| A scatter has at most 32 hedges under way, and one straggler's more. | In a test in which 200 holders were silent, that is 32 calls for 200. |
+| A scatter has at most 32 hedges under way, and one straggler's more. | In a test with 200 silent holders, at most 32 of their calls are hedged. |
 | A node that hears many neighbours late hedges no large job for silence, and batches its retries. | Lateness against the other calls still counts. |
 | When 20 are late at once, it gives a ping 40 s and not 20. | Losing half of a large site to silence may cost large jobs that much. |
 | Such a merger that lacks tiles gives the chunk up as overloaded, so that another node gets it. | The one job that failed on 492 machines had waited a minute at a merger that took every holder for dead. |
@@ -67,4 +70,4 @@ None of these adds work when a node is late. We did not have such a node tell it
 A tile counted as *lacking* once every holder had failed one call for it, even if they had only been full, out of reach or behind the catalog. That lasted until it was answered.
 A holder's signs of progress then no longer counted, so the merge was stopped after 4 s in that holder's line, began again at its end, and failed at the job's timeout.
 Now a tile is not lacking while a holder gives signs that has never left it out. One that has may still not put the timeout off, since asking for a lost tile takes effort too.
-A wait for a turn at the disk gave no signs either, and now does. Both were found by reading, and shown in `StalledMergeTest` and `DiskTurnsTest`, so we do not know that they are what failed on the real machines.
+A wait for a turn at the disk gave no signs either, and now does. Both were found by reading, and have tests in `StalledMergeTest` and `DiskTurnsTest`, so we do not know that they are what failed on the real machines.
