@@ -15,6 +15,8 @@ So it is not the catalog's state being copied late to wiped nodes, nor a timer t
 opens ten connections to other sites, at about 10 kB each. Seven to ten candidates would make the burst. That fits a busy machine, a whole federation, and seven nodes that had just started; but it is an inference, since
 no sighting recorded sockets. If it is right, these are the catalog's handshakes, which are no job's bytes and hold no cells.
 
+[A later sighting](../measurements/promise-check-of-0-4.md#what-was-found) fell together with a sweep of stray copies, which asks their holders at other sites. That is another candidate.
+
 An independent check later saw 1.5 MB with a site cut off and two nodes dead. One try at that, with the sockets read, did not repeat it. During the first job the links carried 257 kB and the job counted 11,
 beside 21 new connections, and some 20 kB a second that pass with no job at all. Later jobs showed only the latter. So this fits handshakes too, and is as little proven.
 

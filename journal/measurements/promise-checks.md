@@ -45,7 +45,7 @@ The list is frozen. These were found by comparing it with the amended contract a
 
 ## Runs
 
-The runs on release 0.2.0 have [a page of their own](promise-check-of-0-2.md), and [a second](promise-check-of-new-features.md). Counts are of faults inflicted, writes acknowledged, and answers compared bit for bit.
+The runs on release 0.4.0 are [apart](promise-check-of-0-4.md). Those on 0.2.0 have [a page of their own](promise-check-of-0-2.md), and [a second](promise-check-of-new-features.md). Counts are of faults inflicted, writes acknowledged, and answers compared bit for bit.
 
 | commit | seed | scenarios | faults, writes, answers | verdict |
 |---|---|---|---|---|
