@@ -1,12 +1,12 @@
 """Writes the tutorial's input: a week of made-up weather over Europe, in files like those that archives hold."""
 
-import json
 from importlib import resources
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import xarray as xr
+from matplotlib.path import Path as Outline
 
 DAYS = pd.date_range("2024-06-01", periods=7)
 # Rough outlines, as longitude and latitude.
@@ -23,15 +23,7 @@ def write(folder: Path) -> None:
         _rain(day).to_netcdf(folder / f"rain-{day:%Y%m%d}.nc")
         _cloud(day).to_netcdf(folder / f"cloud-{day:%Y%m%d}.nc")
         _radar(day).to_netcdf(folder / f"radar-{day:%Y%m%d}.nc")
-    features = [
-        {
-            "type": "Feature",
-            "properties": {"river": river},
-            "geometry": {"type": "Polygon", "coordinates": [[*ring, ring[0]]]},
-        }
-        for river, ring in BASINS.items()
-    ]
-    (folder / "basins.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    _basins().to_netcdf(folder / "basins.nc")
 
 
 def coastlines() -> list[np.ndarray]:
@@ -74,6 +66,14 @@ def _cloud(day: pd.Timestamp) -> xr.Dataset:
     mask = wetness.data + np.random.default_rng(day.day).normal(0, 0.4, wetness.shape) > 0.3
     meaning = {"long_name": "Cloud mask", "flag_values": np.array([0, 1], "i1"), "flag_meanings": "clear cloudy"}
     return cells.assign(mask=(wetness.dims, mask.astype("i1"), meaning))
+
+
+def _basins() -> xr.Dataset:
+    """They are numbered from 1, on the grid of the rain."""
+    cells = _grid(DAYS[0], 0.25).drop_dims("time")
+    places = np.stack(np.meshgrid(cells.lon, cells.lat), -1).reshape(-1, 2)
+    basin = np.select([Outline(ring).contains_points(places) for ring in BASINS.values()], [1, 2, 3])
+    return cells.assign(basin=(("lat", "lon"), basin.reshape(cells.lat.size, -1).astype("i1")))
 
 
 def _radar(day: pd.Timestamp) -> xr.Dataset:

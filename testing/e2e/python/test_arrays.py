@@ -1,5 +1,6 @@
 """Selections, expressions, joins and reductions mean what xarray's do."""
 
+import copy
 import datetime
 import operator
 import warnings
@@ -30,7 +31,7 @@ def test_slices_of_time_include_both_ends(store, label, expected):
 
 
 def test_dates_are_in_the_datasets_calendar(store, data):
-    result = store["d360"].tas.sel(time=slice("2000-02-29", "2000-02")).resample(time="1D").max(["lat", "lon"])
+    result = store["d360"].tas.sel(time=slice("2000-02-29", "2000-02")).resample(time="1D").max(["time", "lat", "lon"])
     xr.testing.assert_equal(result.compute(), data["d360"].tas[28:30].max(["lat", "lon"]))
 
 
@@ -167,3 +168,26 @@ def test_lazy_values_are_computed_when_they_are_read(store, data):
     for misuse in bool, np.asarray:
         with pytest.raises(TypeError):
             misuse(store["track"].wind)
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda x: xr.where(x > 1, x, 0),
+        lambda x: xr.corr(x, x),
+        lambda x: xr.concat([x, x], "obs"),
+        lambda x: xr.concat([x.to_dataset(), x.to_dataset()], "obs"),
+        lambda x: xr.merge([x, x]),
+        lambda x: xr.align(x, x),
+        lambda x: xr.DataArray([1, 2], dims="k") * x,
+        len,
+    ],
+)
+def test_what_needs_a_swaths_shape_is_refused_with_a_remedy(store, use):
+    with pytest.raises(tx.Refused, match=r"no shape.*compute\(\).*x\.where"):
+        use(store["track"].wind)
+
+
+def test_a_swaths_reduction_is_a_number(store, data):
+    greatest, wanted = store["track"].wind.max(), data["track"].wind.max().item()
+    assert float(greatest) == float(copy.copy(greatest)) == wanted and f"{greatest:.1f}" == f"{wanted:.1f}"

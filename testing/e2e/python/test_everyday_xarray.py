@@ -214,6 +214,11 @@ ON_NODES = [
     "xr.where(d.pr > 0, d.v / d.pr, 0).mean('time')",
     "np.log(d.pr).where(lambda x: np.isfinite(x)).mean('time')",
     "(d.v * local(d.v, 'time', 'lev', 'lat', 'lon') / 7).mean('time')",
+    "d.v.isel(lev=(d.v.fillna(0) % 3).argmax('lev')).mean('time')",
+    "d.pr.interpolate_na('time', limit=1).mean('time') + d.pr.interpolate_na('lon', max_gap=20).mean('time')",
+    "d.pr.interpolate_na('time', max_gap='2D').mean('time')",
+    "np.cbrt(d.pr - 5).reduce(np.nanpercentile, 'time', q=90)",
+    "d.pr.mean('time') * d.pr.assign_coords(_step=2)._step",
 ]
 
 
@@ -235,6 +240,7 @@ def test_the_nodes_do_the_work(on_nodes, data, formula):
         "(d.v * (1 / d.pr).max('time')).mean('time')",
         "d.pr.groupby_bins(1 / d.pr, [0, 1, np.inf]).count()",
         "1 / d.pr.isel(time=slice(20))",
+        "((d.pr + 1) * 1e15).cumprod('time').count('time')",
     ],
 )
 def test_an_infinity_is_numpys_or_is_refused(store, on_nodes, data, formula):
@@ -263,6 +269,60 @@ def test_levels_and_formulas_of_reductions_need_no_stage(on_nodes, data, monkeyp
         (job,) = found.explain()["on_nodes"]
         assert "with" not in job and len(job["compute"]) == 1
         assert_same(found.compute(), wanted)
+
+
+@pytest.mark.parametrize(
+    "formula", ["d.pr.resample(time='7D').mean(['lat', 'lon'])", "d.groupby('time.month').max('lon')"]
+)
+def test_groups_pool_time_only_if_it_is_named(on_nodes, data, formula):
+    with pytest.warns(UserWarning, match="name 'time' too"):
+        found = eval(formula, {"d": on_nodes["falling"]})
+    assert_same(found.compute(), eval(formula, {"d": data["falling"]}))
+
+
+def test_a_result_has_xarrays_coordinates_and_no_others(store, data):
+    found, wanted = (each["uneven"].resample(time="1D").mean() for each in (store, data))
+    assert {*found.compute().coords} == {*wanted.coords} and {*found.pr.compute().coords} == {*wanted.pr.coords}
+    assert f"{found.pr.max():.3f}" == f"{wanted.pr.max():.3f}"
+
+
+def test_a_reshape_with_an_order_computes_the_values(store, data):
+    """flox begins so, and then writes into what it takes for views."""
+    found, wanted = (xr.where(each["uneven"].pr > 4, 1, 0).data.reshape((-1, 3), order="F") for each in (store, data))
+    assert type(found) is np.ndarray and np.array_equal(found, wanted)
+
+
+@pytest.fixture(scope="module")
+def fine(store):
+    """Of their places and times, some lie midway between those of `falling`, and one beyond its last longitude."""
+    time = pd.date_range("2019-11-25", periods=12, freq="12h")
+    plain = grid(4, ["t"], [10.25, 10.5, 11.75, 12.5], [20, 30, 100, 175, 185, 210, 329, 340], time=time)
+    store.ingest("fine", plain, create=True)
+    store.ingest("fine_shifted", shifted := plain.assign_coords(lat=plain.lat + 0.1), create=True)
+    return {"fine": plain, "fine_shifted": shifted}
+
+
+@pytest.mark.parametrize(
+    ("formula", "is_a_join"),
+    [
+        ("d.pr.reindex_like(x, method='nearest')", False),
+        ("d.pr.reindex_like(x.isel(time=[1, 2, 3], lon=slice(7)), method='nearest')", True),
+        ("d.pr.reindex(time=x.time, method='ffill').reindex_like(x.isel(lon=slice(7)), method='nearest')", True),
+        ("d.pr.mean('time').reindex_like(x.isel(lon=slice(7)), method='nearest')", True),
+        ("d.pr.reindex(time=x.time, method='bfill').reindex_like(x.isel(lon=slice(7)), method='nearest')", False),
+        ("d.pr.isel(lon=[0, 3]).reindex(time=x.time, method='ffill').reindex_like(x, method='nearest')", False),
+    ],
+)
+def test_the_nearest_cells_are_a_join_where_a_job_finds_the_same(store, data, fine, formula, is_a_join):
+    def product(datasets, name):
+        x = datasets[name].t
+        return (x * eval(formula, {"d": datasets["falling"], "x": x})).mean("time")
+
+    for name in fine:
+        found = product(store, name)
+        assert_same(found.compute(), product(data | fine, name))
+    (job,) = found.explain()["on_nodes"]
+    assert is_a_join == ("select" not in job)
 
 
 def test_a_correlation_is_one_aggregate(on_nodes, data):

@@ -53,6 +53,6 @@ def test_the_tutorial_runs_and_its_data_stays(site_packages, tmp_path, monkeypat
 
     with node:
         rejoin = "import trixel as tx\nwith tx.local('tutorial-output/node') as store: print(*store)"
-        assert python(rejoin, os.environ) == ["cloud", "radar", "rain"]
+        assert python(rejoin, os.environ) == ["basins", "cloud", "radar", "rain"]
         bare = node.env() | {"PYTHONPATH": str(site_packages), "PATH": str(tmp_path)}
         assert python(WITHOUT_JAVA, bare) == [str(site_packages / "trixel/__init__.py"), "2.0"]

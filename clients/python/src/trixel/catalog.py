@@ -79,7 +79,11 @@ class Description:
     def source(self) -> Stored:
         dataset, box = self.message.dataset, self.box() if self.shape.axes else None
         has_bounds = dataset.timing == "BOUNDED"
-        return Stored(self.name, self.shape, box, has_bounds, dataset.generation, self._may_be_saved, self._twinned)
+        grid = dataset.rectilinear
+        is_midway = bool(self.shape.axes) and not (grid.south_edges or grid.row_bounds or grid.column_bounds)
+        return Stored(
+            self.name, self.shape, box, has_bounds, dataset.generation, self._may_be_saved, self._twinned, is_midway
+        )
 
     def query(self) -> Query:
         return Query(Cells(self.source), {name: variable(name, self._levels_of(name)) for name in self._variables})

@@ -10,6 +10,7 @@ from __future__ import annotations
 import inspect
 import operator
 import os
+import warnings
 from abc import ABCMeta
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import suppress
@@ -41,6 +42,8 @@ _UNARY = "neg pos abs invert".split()
 # Only a job has these.
 _OWN = "bits agg regrid slope cov corr".split() + [name for name in dir(Lazy) if name.startswith("match_")]
 _IN_PLACE = "load load_async update close set_close persist pipe".split()
+# What xarray's functions read of their operands.
+_INNARDS = "variable variables xindexes _variable _variables _coords _indexes _to_temp_dataset".split()
 
 
 def _job(x: Any) -> Any:
@@ -300,7 +303,7 @@ class _Shaped(_Values):
         )
 
     def __getattr__(self, name: str) -> Any:
-        if name.startswith("_"):
+        if name in ("_spelling", "_cache") or name.startswith("__"):
             raise AttributeError(name)
         if name in ("time", *MAP) and (job := _job(self)) is not None and joining.partner_of(job._query, name):
             return UnshapedArray(getattr(job, name))
@@ -378,6 +381,14 @@ class Unshaped(_Values):
     def __init__(self, job: Lazy[Any]) -> None:
         self._job: Any = job
 
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """xarray's functions then look inside, and meet a refusal with a remedy in place of their own TypeError."""
+        return xr.Dataset if type(self) is UnshapedDataset else xr.DataArray
+
+    def __reduce_ex__(self, _: object) -> tuple[Any, ...]:
+        return type(self), (self._job,)
+
     def _fetched(self, lacking: str | None, max_bytes: int = MAX_BYTES) -> Any:
         return (
             rows.fetched(self._job, lacking, max_bytes)
@@ -389,6 +400,9 @@ class Unshaped(_Values):
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
         return self._fetched(None, max_bytes)
 
+    def copy(self, deep: bool = True, data: Any = None) -> Any:
+        return type(self)(self._job) if data is None else self._fetched("copy").copy(deep, data)
+
     def explain(self) -> dict[str, Any]:
         return dict(self._job.explain())
 
@@ -396,9 +410,11 @@ class Unshaped(_Values):
         return cast(xr.Dataset, self._job.open())
 
     def __getattr__(self, name: str) -> Any:
-        kind = xr.Dataset if isinstance(self._job, QueryDataset) else xr.DataArray
-        # With the last three, xarray would pair these values with its own by position.
-        if name.startswith("_") or name in ("variable", "data", "encoding"):
+        kind = self.__class__
+        # With any of these, xarray would pair values by position that were fetched at different snapshots.
+        if name in _INNARDS or name in ("data", "encoding"):
+            raise _without_shape(TypeError if name in _INNARDS else AttributeError)
+        if name.startswith("_"):
             raise AttributeError(name)
         if name == "dt":
             return _TimeFields(self, self._job.dt)
@@ -413,10 +429,11 @@ class Unshaped(_Values):
         return _of_job(getattr(self._job, name), ())
 
     def __array__(self, *_: object, **__: object) -> Never:
-        raise TypeError("These values have no shape before their job has run. Call compute() first.")
+        raise _without_shape(TypeError)
 
     def __bool__(self) -> bool:
-        raise TypeError("Lazy values are neither true nor false. Combine conditions with & and |, each in brackets.")
+        message = "Lazy values are neither true nor false. Combine conditions with & and |, each in brackets."
+        raise in_xarray.refusal_like(TypeError)("BAD_JOB", message)
 
     def __repr__(self) -> str:
         return repr(self._job)
@@ -428,8 +445,37 @@ class Unshaped(_Values):
         return dir(self._job)
 
 
+def _without_shape(kind: type[Exception]) -> Refused:
+    return in_xarray.refusal_like(kind)(
+        "BAD_JOB",
+        "The values of a swath, or of groups by a tx key, have no shape before their job has run, and this needs one."
+        " Call compute() on them first. To stay on the nodes, write x.where(cond, other) for xr.where, x.corr(y) for"
+        " xr.corr, x.cov(y) for xr.cov, and ds.assign(name=x) for xr.merge.",
+    )
+
+
 class UnshapedArray(Unshaped):
     __slots__ = ()
+
+    def __float__(self) -> float:
+        return float(self._fetched("float"))
+
+    def __int__(self) -> int:
+        return int(self._fetched("int"))
+
+    def __format__(self, spec: str) -> str:
+        return format(self._fetched("format"), spec) if spec else repr(self)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._fetched("a loop"))
+
+    def __len__(self) -> Never:
+        raise _without_shape(TypeError)
+
+    def to_dataset(self, dim: Hashable = None, *, name: str | None = None, promote_attrs: bool = False) -> Any:
+        if dim is not None:
+            return self._fetched("to_dataset").to_dataset(dim, name=name, promote_attrs=promote_attrs)
+        return UnshapedDataset(self._job._dataset({name or self._job.name: self._job}))
 
     def __getitem__(self, key: Any) -> Any:
         snapshot = rows.OneSnapshot()
@@ -484,9 +530,10 @@ class GroupBy(_Operators):
             job = _called(name, self._job, *arguments, **options)
         except (Refused, TypeError, AttributeError) as error:
             refusal = error if isinstance(error, Refused) else None
+        if job is not None and groups.dimensions_left(self._grouped, name, arguments, options):
+            job = None
+            warnings.warn("As in xarray, this keeps every step. To pool each group's, name 'time' too.", stacklevel=2)
         try:
-            if job is not None:
-                arguments, options = groups.pooling_keys(self._grouped, name, arguments, options)
             with graph.named(self._operation(name)):
                 plain = in_xarray.reduced(_bare(self._values), self._grouped, self._plain, name, arguments, options)
         except in_xarray.ERRORS as error:

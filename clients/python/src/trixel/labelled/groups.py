@@ -134,13 +134,13 @@ def _cells_in(groupings: list[Grouping]) -> xr.Variable:
     return counts
 
 
-def pooling_keys(groups: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> tuple[Any, Any]:
-    """In a job's own spelling, `dim` is pooled besides the time that the keys replace. xarray's would not group."""
+def dimensions_left(groups: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> list[Hashable]:
+    """Those of the keys that a reduction does not name. xarray keeps them, where a job would pool them all the same."""
     options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
-    if (dim := options.get("dim")) is not None and dim is not ...:
-        grouped = [each for grouping in of_xarray(groups) for each in grouping.codes.dims]
-        options["dim"] = list(dict.fromkeys([*grouped, *([dim] if isinstance(dim, str) else dim)]))
-    return (), options
+    if (dim := options.get("dim")) is None or dim is ...:
+        return []
+    named = [dim] if isinstance(dim, str) else dim
+    return [each for grouping in of_xarray(groups) for each in grouping.codes.dims if each not in named]
 
 
 def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:

@@ -1,6 +1,7 @@
 """Takes a step on plain xarray objects with lazy values."""
 
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from functools import cache
 from typing import Any
 
@@ -12,6 +13,7 @@ from xarray.core.groupby import GroupBy
 from trixel.errors import Error, Refused, bad_job
 from trixel.labelled import groups, methods, sources
 from trixel.lazy.duck import Deferred
+from trixel.lazy.moves import LazyMaskError
 
 GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.LazyGroups
 ERRORS = TypeError, KeyError, IndexError, OverflowError, ValueError
@@ -54,11 +56,14 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
     )
     for attempt in attempts:
         try:
-            result = attempt()
+            # flox would need the cells.
+            with xr.set_options(use_flox=False) if isinstance(first, GroupBy) else nullcontext():
+                result = attempt()
             break
         except (*ERRORS, NotImplementedError) as error:
             is_of_chunks = any(each in str(error).lower() for each in ("chunk", "dask"))
-            if isinstance(error, Error) or attempt is attempts[-1] or not is_of_chunks:
+            is_final = isinstance(error, Error) and not isinstance(error, LazyMaskError)
+            if is_final or attempt is attempts[-1] or not is_of_chunks:
                 raise
     _check_overlap(result, arguments)
     return result

@@ -8,11 +8,12 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 
 from trixel.lazy import cellwise, graph, reductions
 from trixel.lazy.duck import Deferred, Lookup
-from trixel.lazy.graph import Key, Node
+from trixel.lazy.graph import Key, Node, Reduced, View
 from trixel.lazy.windows import Span, rolling_reduction
 from trixel.query.aggregates import METHODS
 
@@ -214,6 +215,27 @@ def _label_of_extreme(name: str, x: Any, dim: Any = None, **options: Any) -> Any
     return with_values(getattr(x, name)(dim, **options), x, values).squeeze(_SPARE)
 
 
+def _at_extreme(x: Any, /, indexers: Any = None, **others: Any) -> Any:
+    """`isel` by an `argmax` or `argmin`: the one value that is left when all other positions are masked."""
+    if not isinstance(x, xr.DataArray) or x.dtype.kind != "f" or len(picks := {**(indexers or {}), **others}) != 1:
+        return NotImplemented
+    ((dim, positions),) = picks.items()
+    if not isinstance(positions, xr.DataArray) or dim not in x.dims or {*positions.dims} - ({*x.dims} - {dim}):
+        return NotImplemented
+    match node_of(positions):
+        case View(source=Reduced(function="argmin" | "argmax", arguments=[values], axes=[axis])):
+            along = {name: each.variable for name, each in x.coords.items() if dim in each.dims}
+            if values.shape[axis] != x.sizes[dim] or any(each.ndim > 1 for each in along.values()):
+                return NotImplemented
+        case _:
+            return NotImplemented
+    like = x.isel({dim: positions.copy(data=np.zeros(positions.shape, int))}).drop_vars(along)
+    is_picked = xr.Variable([dim], np.arange(x.sizes[dim])) == positions.variable
+    result = like.copy(data=x.variable.where(is_picked).max([dim]).transpose(*like.dims).data)
+    lookups = {name: xr.Variable([dim], Lookup(graph.local(each.values)), each.attrs) for name, each in along.items()}
+    return result.assign_coords({name: each[(positions.variable,)] for name, each in lookups.items()})
+
+
 def _where(x: Any, cond: Any, *others: Any, drop: bool = False, **options: Any) -> Any:
     if not (drop and isinstance(cond, xr.DataArray | xr.Dataset)):
         return NotImplemented
@@ -265,7 +287,9 @@ def rolled(rolling: Any, name: str, options: dict[str, Any]) -> Any:
     return result if keeps else result.drop_attrs(deep=False)
 
 
-def _gaps_interpolated(x: Any, dim: Any = None, method: str = "linear", **options: Any) -> Any:
+def _gaps_interpolated(
+    x: Any, dim: Any = None, method: str = "linear", limit: int | None = None, *, max_gap: Any = None, **options: Any
+) -> Any:
     if method != "linear" or options.keys() - {"keep_attrs"} or not isinstance(x, xr.DataArray) or x.dtype.kind != "f":
         return NotImplemented
     if dim not in x.indexes or not (x.indexes[dim].is_monotonic_increasing and x.indexes[dim].is_unique):
@@ -273,7 +297,14 @@ def _gaps_interpolated(x: Any, dim: Any = None, method: str = "linear", **option
     at = xr.DataArray(as_numbers(x[dim].values, x[dim].values[0]), dims=[dim])
     known = at.where(x.notnull()).transpose(*x.dims)
     low, high, start, end = (_filled(each, dim, None, step) for each in (x, known) for step in (1, -1))
-    return x.copy(data=x.where(x.notnull(), low + (high - low) / (end - start) * (at - start)).data)
+    between = low + (high - low) / (end - start) * (at - start)
+    if limit is not None:
+        between = between.where(_filled(x, dim, limit, 1).notnull())
+    if max_gap is not None:
+        if (x[dim].dtype.kind in "MO") == isinstance(max_gap, int | float):
+            return NotImplemented
+        between = between.where(end - start <= (max_gap if x[dim].dtype.kind in "iuf" else pd.Timedelta(max_gap).value))
+    return x.copy(data=x.where(x.notnull(), between).data)
 
 
 BY_NAME: dict[str, Callable[..., Any]] = {
@@ -281,6 +312,7 @@ BY_NAME: dict[str, Callable[..., Any]] = {
     "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
     "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
     **{name: partial(_label_of_extreme, name) for name in ("idxmin", "idxmax")},
+    "isel": _at_extreme,
     "interp": _interp,
     "interp_like": _interp_like,
     "interpolate_na": _gaps_interpolated,

@@ -30,6 +30,10 @@ def _rounded(x: Expression) -> Expression:
     return call("+", below, call("or", call(">", rest, Number(0.5)), is_tie_up))
 
 
+def _sign(x: Expression) -> Expression:
+    return call("-", call(">", x, _ZERO), call("<", x, _ZERO))
+
+
 def _either(function: str, x: Expression, y: Expression) -> Expression:
     return call("if", call("missing", x), y, call("if", call("missing", y), x, call(function, x, y)))
 
@@ -57,6 +61,9 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     **{getattr(np, name): partial(logic.applied, function) for name, function in logic.UFUNCS.items()},
     np.where: lambda test, value, other: logic.where(value, test, other),
     np.power: _power,
+    np.float_power: _power,
+    np.fabs: lambda x: call("abs", x),
+    np.cbrt: lambda x: call("*", _sign(x), call("pow", call("abs", x), Number(1 / 3))),
     np.positive: lambda x: x,
     np.square: lambda x: call("*", x, x),
     np.reciprocal: lambda x: call("/", _ONE, x),
@@ -75,7 +82,7 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     np.ceil: _ceiling,
     np.trunc: _whole_part,
     np.rint: _rounded,
-    np.sign: lambda x: call("-", call(">", x, _ZERO), call("<", x, _ZERO)),
+    np.sign: _sign,
     np.floor_divide: lambda x, y: logic.divided(x, y)[0],
     np.fmin: partial(_either, "least"),
     np.fmax: partial(_either, "greatest"),

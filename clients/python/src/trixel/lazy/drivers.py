@@ -6,11 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from trixel.lazy import graph
+from trixel.lazy import graph, nearest
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Values, View, varying
-from trixel.lazy.places import GRID, Placed, Source, positions_in, used
+from trixel.lazy.places import GRID, Placed, Source, are_alike, positions_in, used
 from trixel.query.area import TURN
 from trixel.query.frames import MAP, SAME_CELL, Join, Stored, Variable
+from trixel.query.limits import Coverage
 
 # A job has 64 running values, and a lag takes one for each step and one more.
 _MAX_LAG = 60
@@ -103,7 +104,7 @@ class Link(NamedTuple):
     unfit: frozenset[str] | None = None
 
 
-def link(placed: Placed, driver: Driver) -> Link:
+def link(placed: Placed, driver: Driver, coverage: Coverage) -> Link:
     cells, query = placed.query.on_cells()
     home, (entry,) = driver.placed, query.entries.values()
     own = home.query.on_cells()[0].source
@@ -129,7 +130,8 @@ def link(placed: Placed, driver: Driver) -> Link:
     if offsets and (within or not is_same_grid or len(placed.domain) != len(home.domain)):
         unfit |= offsets.keys()
     if unfit:
-        return Link(unfit=frozenset(unfit))
+        join = nearest.join_of(placed, home, driver.labels, coverage)
+        return Link(join) if join else Link(unfit=frozenset(unfit))
     if cells.source == own and not offsets and not within:
         return Link(None, lag)
     if not isinstance(entry, Variable) or entry.join:
@@ -142,12 +144,7 @@ def link(placed: Placed, driver: Driver) -> Link:
 
 
 def _agree(one: Values, other: Values) -> bool:
-    return _are_alike(one, other) and bool(((one == other) | np.isnan(one) | np.isnan(other)).all())
-
-
-def _are_alike(one: Values, other: Values) -> bool:
-    """Whether comparing them takes no more than their own room."""
-    return math.prod(np.broadcast_shapes(one.shape, other.shape)) <= max(one.size, other.size)
+    return are_alike(one, other) and bool(((one == other) | np.isnan(one) | np.isnan(other)).all())
 
 
 def _holds(placed: Placed, driver: Driver) -> bool:
@@ -168,7 +165,7 @@ def _offset(placed: Placed, driver: Driver, name: str) -> int | None:
     own, visited, domain = placed.labels[name], driver.labels[name], driver.placed.domain[name]
     if (
         (name in MAP and placed.is_curved)
-        or not _are_alike(own, visited)
+        or not are_alike(own, visited)
         or np.isnan(positions_in(domain, used(own))).any()
     ):
         return None

@@ -72,8 +72,11 @@ class Deferred(NDArrayOperatorsMixin):
     def astype(self, dtype: Any, **_: Any) -> Deferred:
         return Deferred(cellwise.astype(self.node, dtype))
 
-    def reshape(self, *shape: Any) -> Any:
-        return np.reshape(self, shape[0] if len(shape) == 1 else shape)
+    def reshape(self, *shape: Any, order: Any = None) -> Any:
+        if order is None:
+            return np.reshape(self, shape[0] if len(shape) == 1 else shape)
+        # xarray never gives an order. flox does, as its first step, and goes on to work in place.
+        return _computed([self.node], "flox's groups (which tx.Array(x) does not need)")[0].reshape(*shape, order=order)
 
     def transpose(self, *axes: Any) -> Any:
         return np.transpose(self, axes[0] if len(axes) == 1 else axes or None)
@@ -112,6 +115,9 @@ class Deferred(NDArrayOperatorsMixin):
 
     def __int__(self) -> int:
         return int(np.asarray(self))
+
+    def __format__(self, spec: str) -> str:
+        return format(np.asarray(self), spec) if spec else repr(self)
 
     def __repr__(self) -> str:
         return self._repr_inline_(0)

@@ -71,6 +71,10 @@ def of_numbagg(ufunc: np.ufunc, operands: Sequence[Any], options: dict[str, Any]
     return None
 
 
+def _percentiles(name: str, x: Node, q: Any, *others: Any, **options: Any) -> Any:
+    return NotImplemented if isinstance(q, Node) else quantiles(name, x, np.divide(q, 100), *others, **options)
+
+
 _REDUCTIONS = "sum mean min max var std median argmin argmax".split()
 _MOVES = np.transpose, np.moveaxis, np.swapaxes, np.expand_dims, np.squeeze, np.flip, np.broadcast_to
 
@@ -81,6 +85,8 @@ BY_NUMPYS: dict[Any, Callable[..., Any]] = {
     **{getattr(np, name): partial(scan, name) for name in ("cumsum", "nancumsum", "cumprod", "nancumprod")},
     **{getattr(np, name): partial(product, name) for name in ("prod", "nanprod")},
     **{each: partial(lambda f, x, *a, **k: moved(x, f, *a, **k), each) for each in _MOVES},
+    np.percentile: partial(_percentiles, "quantile"),
+    np.nanpercentile: partial(_percentiles, "nanquantile"),
     np.lib.stride_tricks.sliding_window_view: lambda x, window_shape, axis=None, **_: windows(x, window_shape, axis),
     np.where: where,
     np.take: lambda x, indices, axis=None: (

@@ -226,12 +226,15 @@ class _Job:
         return best
 
     def _link(self, view: Node) -> drivers.Link:
-        if (link := drivers.link(self._views[view], self._driver)).unfit is not None:
+        def linked() -> drivers.Link:
+            return drivers.link(self._views[view], self._driver, self._lowering.coverage)
+
+        if (link := linked()).unfit is not None:
             self._restage(view, link.unfit)
             # As a stage it may have lost the grid that an offset needs.
-            if (link := drivers.link(self._views[view], self._driver)).unfit:
+            if (link := linked()).unfit:
                 self._restage(view, link.unfit)
-                link = drivers.link(self._views[view], self._driver)
+                link = linked()
         if link.unfit is not None:
             raise LackingError(self._node)
         return link

@@ -7,11 +7,16 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
+from trixel.errors import Refused
 from trixel.lazy import graph, joining
 from trixel.lazy.cellwise import astype, node_of, where
 from trixel.lazy.graph import UNUSED, Node, Opaque, Values, along, take, take_along
 
 _MAX_MASKED_PARTS = 4
+
+
+class LazyMaskError(Refused, NotImplementedError):
+    """The result's shape would depend on values that have not been computed."""
 
 
 def moved(x: Node, function: Callable[..., Any], *others: Any, **options: Any) -> Node:
@@ -54,7 +59,11 @@ def _is_mask(key: Any) -> bool:
 def _by_lazy_positions(x: Node, key: tuple[Any, ...]) -> Node:
     lazy = [each for each in key if isinstance(each, Node)]
     if any(each.dtype == bool for each in lazy):
-        raise NotImplementedError("A chunked mask must be computed before it can select.")
+        raise LazyMaskError(
+            "BAD_JOB",
+            "A chunked mask must be computed before it can select. If these values come from a function such as"
+            " xr.where, wrap them in tx.Array(...) first.",
+        )
 
     def picked(values: Values, *positions: Values) -> Any:
         rest = iter(positions)

@@ -1,5 +1,6 @@
 """Where the values of a graph's node lie among the cells of a query."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -77,6 +78,11 @@ def _tight(labels: Values) -> Values:
 
 def used(labels: Values) -> Values:
     return np.unique(labels[~np.isnan(labels)])
+
+
+def are_alike(one: Values, other: Values) -> bool:
+    """Whether comparing them takes no more than their own room."""
+    return math.prod(np.broadcast_shapes(one.shape, other.shape)) <= max(one.size, other.size)
 
 
 def positions_in(domain: Values, labels: Values) -> Values:

@@ -92,6 +92,8 @@ class Stored:
     generation: int = 0
     may_be_saved: bool = field(compare=False, default=False)
     twinned: frozenset[str] = field(compare=False, default=frozenset())
+    # Whether it is rectilinear, and its cells end midway between their centres.
+    has_midway_edges: bool = field(compare=False, default=False)
 
     def replaced(self) -> Refused:
         message = f"Dataset '{self.name}' has been dropped, and another has its name. Take that one from the store."

@@ -128,6 +128,9 @@ def _pole(node: Expression) -> Expression | None:
     match node:
         case Call(function="/", arguments=[x, y]) if _may_be_zero(y):
             return call("and", call("==", y, _ZERO), call("!=", x, _ZERO))
+        case Call(function="*", arguments=[x, y]) if x == SO_FAR:
+            # Only a running product has enough factors to overflow.
+            return call("and", call("missing", node), call("not", call("missing", call("least", x, y))))
         case Call(function="log", arguments=[x]) if _may_be_zero(x):
             return call("==", x, _ZERO)
         case Call(function="exp", arguments=[x]):
