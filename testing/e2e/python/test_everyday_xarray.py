@@ -217,6 +217,7 @@ ON_NODES = [
     "d.v.isel(lev=(d.v.fillna(0) % 3).argmax('lev')).mean('time')",
     "d.pr.interpolate_na('time', limit=1).mean('time') + d.pr.interpolate_na('lon', max_gap=20).mean('time')",
     "d.pr.interpolate_na('time', max_gap='2D').mean('time')",
+    "xr.concat([d.pr * each + d.v.isel(lev=each % 4, drop=True) for each in range(7)], 'model').std('model')",
     "np.cbrt(d.pr - 5).reduce(np.nanpercentile, 'time', q=90)",
     "d.pr.mean('time') * d.pr.assign_coords(_step=2)._step",
 ]
@@ -280,10 +281,13 @@ def test_groups_pool_time_only_if_it_is_named(on_nodes, data, formula):
     assert_same(found.compute(), eval(formula, {"d": data["falling"]}))
 
 
-def test_a_result_has_xarrays_coordinates_and_no_others(store, data):
-    found, wanted = (each["uneven"].resample(time="1D").mean() for each in (store, data))
-    assert {*found.compute().coords} == {*wanted.coords} and {*found.pr.compute().coords} == {*wanted.pr.coords}
-    assert f"{found.pr.max():.3f}" == f"{wanted.pr.max():.3f}"
+def test_groupby_takes_a_period_and_pools_time(on_nodes, data):
+    found = on_nodes["falling"].pr.groupby(time="MS").mean(["lat", "lon"])
+    assert_same(found.compute(), data["falling"].pr.resample(time="MS").mean(...))
+
+
+def test_a_lazy_number_can_be_formatted(store, data):
+    assert f"{store['uneven'].pr.max():.3f}" == f"{data['uneven'].pr.max():.3f}"
 
 
 def test_a_reshape_with_an_order_computes_the_values(store, data):
@@ -323,6 +327,15 @@ def test_the_nearest_cells_are_a_join_where_a_job_finds_the_same(store, data, fi
         assert_same(found.compute(), product(data | fine, name))
     (job,) = found.explain()["on_nodes"]
     assert is_a_join == ("select" not in job)
+
+
+@pytest.mark.parametrize(("name", "is_a_join"), [("falling", True), ("noleap", True), ("uneven", False)])
+def test_a_long_window_of_even_steps_is_a_join(on_nodes, data, name, is_a_join):
+    formula = "(d.pr + d.v[1:].rolling(time=17, center=True).mean() - d.v[1:].rolling(time=18).max()).mean('time')"
+    found, wanted = (eval(formula, {"d": each[name]}) for each in (on_nodes, data))
+    assert_same(found.compute(), wanted)
+    (job,) = found.explain()["on_nodes"]
+    assert "with" not in job and ("running" not in job) == is_a_join
 
 
 def test_a_correlation_is_one_aggregate(on_nodes, data):

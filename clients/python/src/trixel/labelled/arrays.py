@@ -132,6 +132,7 @@ def _step(
     operands: list[Any] = []
     mapped(operands.append, [arguments, options])
     has_own_keys = any(isinstance(each, Space | job_groups.By) for each in operands)
+    has_own_keys |= name == "groupby" and isinstance(options.get("time"), str)
     is_own = name in _OWN or (name == "mean" and "weights" in options) or has_own_keys
     job = refusal = None
     try:
@@ -445,7 +446,7 @@ class Unshaped(_Values):
         return dir(self._job)
 
 
-def _without_shape(kind: type[Exception]) -> Refused:
+def _without_shape(kind: type) -> Refused:
     return in_xarray.refusal_like(kind)(
         "BAD_JOB",
         "The values of a swath, or of groups by a tx key, have no shape before their job has run, and this needs one."
@@ -467,7 +468,7 @@ class UnshapedArray(Unshaped):
         return format(self._fetched("format"), spec) if spec else repr(self)
 
     def __iter__(self) -> Iterator[Any]:
-        return iter(self._fetched("a loop"))
+        yield from self._fetched("a loop")
 
     def __len__(self) -> Never:
         raise _without_shape(TypeError)

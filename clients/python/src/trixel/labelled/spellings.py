@@ -83,16 +83,9 @@ def for_rising_axes(x: Any, labels: Mapping[str, Any]) -> dict[str, Any]:
 
 def finished(result: Any, plain: Any, spelling: Spelling) -> Any:
     """A job's result with the further coordinates and the types that xarray's has, and attributes that the user set."""
-    variables = (
-        result.variables if isinstance(result, xr.Dataset) else {**result.coords.variables, None: result.variable}
-    )
-    named = [
-        each.attrs.pop(key, each.encoding.pop(key, None))
-        for each in variables.values()
-        for key in ("bounds", "grid_mapping")
-    ]
+    bounds = [each.attrs.pop("bounds", each.encoding.pop("bounds", None)) for each in result.coords.variables.values()]
     result = result.drop_vars(
-        [name for name in ("time", *MAP, *named) if name in result.coords and name not in plain.coords]
+        [name for name in ("time", *MAP, *bounds) if name in result.coords and name not in plain.coords]
     )
     for name, each in plain.coords.items():
         if name not in result.coords and all(dim in result.indexes and dim in plain.indexes for dim in each.dims):

@@ -55,7 +55,10 @@ def as_driver(placed: Placed, argument: Node, pooled: Collection[int]) -> Driver
     # The view that is furthest ahead drives, since a job can look only back.
     latest = np.nanmin(labels["time"], initial=np.inf) if "time" in labels and "time" not in unfit else -np.inf
     is_whole = not any(np.isnan(each).any() for each in placed.labels.values())
-    return Driver(placed, labels, frozenset(unfit), (cells, -len(unfit), isinstance(source, Stored), latest, is_whole))
+    # What is itself read by a join can be another's partner only as a stage.
+    is_joined = any(isinstance(each, Variable) and each.join for each in placed.query.entries.values())
+    rank = cells, -len(unfit), isinstance(source, Stored), latest, is_whole, is_joined
+    return Driver(placed, labels, frozenset(unfit), rank)
 
 
 def _completed(placed: Placed, name: str, argument: Node, axis: int) -> Values:

@@ -16,8 +16,8 @@ from trixel.jobs import MAX_BYTES, as_in_numpy
 from trixel.lazy import graph, in_numpy
 from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.lazy.lowering import Lowering
-from trixel.lazy.places import CURVED, Placed, Source, positions_in, wrapped
-from trixel.lazy.plans import Plan, reads_cells
+from trixel.lazy.places import CURVED, Placed, Source, positions_in, reads_cells, wrapped
+from trixel.lazy.plans import Plan
 from trixel.query.area import MICRO
 from trixel.query.frames import public_name
 from trixel.query.model import Query

@@ -11,8 +11,11 @@ from trixel.errors import Refused
 from trixel.lazy import graph, joining
 from trixel.lazy.cellwise import astype, node_of, where
 from trixel.lazy.graph import UNUSED, Node, Opaque, Values, along, take, take_along
+from trixel.lazy.places import reads_cells
 
 _MAX_MASKED_PARTS = 4
+# Of those that each fill one place, as the models of an ensemble do. Each is a join, and a job has 64.
+_MAX_STACKED_PARTS = 24
 
 
 class LazyMaskError(Refused, NotImplementedError):
@@ -106,8 +109,10 @@ def concatenate(arrays: Sequence[Any], axis: int = 0, **options: Any) -> Any:
     parts = [astype(each, dtype) for each in parts if each.shape[axis]] or parts[:1]
     if joined := joining.joined(parts, axis):
         return joined
-    if len(parts) > _MAX_MASKED_PARTS:
-        return Opaque(tuple(shape), dtype, tuple(parts), lambda *values: np.concatenate(values, axis))
+    is_a_stack = len(parts) == shape[axis] and all(map(reads_cells, parts))
+    if len(parts) > (_MAX_STACKED_PARTS if is_a_stack else _MAX_MASKED_PARTS):
+        with graph.named("concat of so many parts"):
+            return Opaque(tuple(shape), dtype, tuple(parts), lambda *values: np.concatenate(values, axis))
     result, positions = None, np.arange(shape[axis])
     for part in parts:
         inside = (positions >= 0) & (positions < part.shape[axis])

@@ -10,7 +10,7 @@ import numpy as np
 from trixel import times
 from trixel.catalog import Catalog
 from trixel.lazy import graph
-from trixel.lazy.graph import Index, Node, Values, View
+from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.query.area import HALF_TURN, TURN
 from trixel.query.frames import MAP, Cells
 from trixel.query.model import Query
@@ -65,6 +65,11 @@ class Source(Node):
     fetch: Callable[[Catalog, Index], Values] | None = None
     check: Callable[[Catalog], object] = lambda _: None
     description: str = ""
+
+
+def reads_cells(node: Node) -> bool:
+    """Whether it is worked out from stored cells, with no reduction between."""
+    return any(isinstance(each, Source) for each in graph.walk(node, into=lambda each: not isinstance(each, Reduced)))
 
 
 def _tight(labels: Values) -> Values:

@@ -167,11 +167,6 @@ class Plan:
         ]
 
 
-def reads_cells(node: Node) -> bool:
-    """Whether it is worked out from stored cells, with no reduction between."""
-    return any(isinstance(each, Source) for each in graph.walk(node, into=lambda each: not isinstance(each, Reduced)))
-
-
 def _is_worth_a_job(node: Node) -> bool:
     """Whether it reads stored cells, or reduced ones that are both many and more than its own."""
     steps = graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned | View | Windowed))

@@ -7,13 +7,17 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from trixel import times
 from trixel.lazy import graph, reductions
 from trixel.lazy.cellwise import astype, cellwise, where
-from trixel.lazy.graph import UNUSED, Node, Windowed
+from trixel.lazy.graph import UNUSED, Node, View, Windowed
 from trixel.lazy.moves import shifted
+from trixel.lazy.places import Source
 
 # A window of time that skips gaps is a formula up to this many steps, and a join beyond.
 _FEW_STEPS = 8
+# Likewise one that must be whole, if the join needs no stage.
+_FEW_WHOLE_STEPS = 16
 
 
 class Span(NamedTuple):
@@ -40,7 +44,11 @@ def rolling_reduction(
         is_simple
         and is_of_time
         and first.after in (0, first.before)
-        and (size > reductions.MAX_TERMS or (least < size and (first.after or size > _FEW_STEPS)))
+        and (
+            size > reductions.MAX_TERMS
+            or (least < size and (first.after or size > _FEW_STEPS))
+            or (size > _FEW_WHOLE_STEPS and _has_even_stored_steps(x))
+        )
     ):
         count, found = (
             graph.whole(Windowed(x.shape, x.dtype, (x,), each, *first, least < size))
@@ -56,6 +64,17 @@ def rolling_reduction(
         return _unless_few(found, reductions.of_terms("count", terms), least)
     found = _unless_few(cellwise(np.divide, found, count) if function == "mean" else found, count, least)
     return _where_whole(found, spans) if least == size else found
+
+
+def _has_even_stored_steps(x: Node) -> bool:
+    if not (isinstance(x, View) and isinstance(source := x.source, Source) and source.fetch and source.placed):
+        return False
+    if "time" not in source.placed.domain or source.placed.is_curved or source.placed.may_move:
+        return False
+    positions, steps = source.placed.seen_by(x).positions("time"), source.placed.domain["time"]
+    steps = times.in_noleap_calendar(steps.astype(np.int64)) if source.placed.query.shape.is_noleap else steps
+    is_a_run = len(graph.varying(positions)) == 1 and (np.diff(positions.ravel()) == 1).all()
+    return bool(is_a_run and np.ptp(np.diff(steps)) == 0)
 
 
 def _unless_few(values: Node, count: Node, least: int) -> Node:
