@@ -25,6 +25,7 @@ A reduction becomes a job (`lazy/lowering.py`) by one rule. One view drives, and
 | so many rows or columns away | an `offset` join |
 | up to 60 steps earlier | a chain of running values |
 | the period that holds the step | a join `within: bounds` |
+| the nearest cell of another grid, at the closest or the latest step | a join by `cell` (`lazy/nearest.py`), which is checked against every label |
 | anything else | a stage in which that dimension is a level, and a `select` by formula |
 
 The last row makes the rule complete: forecasts against their truth, a covariance matrix and a rolling median all run without a line of their own. It is also the slow one.
@@ -62,48 +63,50 @@ xclim's heat waves, TX90p, SPI, growing degree days, dry days and Rx5day give th
 
 ## Speed
 
-**The target is missed.** Each expression was to be as quick as xarray from files, and their median three times as quick. The median is 0.68 times, and 11 of 34 are as quick.
+**The target is missed.** Each expression was to be as quick as xarray from files, and their median three times as quick. The median is 1.6 times, and 21 of 34 are as quick.
 
-These are processor seconds from one run each of `testing/bench/python/everyday.py`, at 200 million cells, with the changes to the scanners of the same release. One node had 4 processors, no reuse and no trained cache.
-xarray read uncompressed float32 from the page cache, with numbagg. Both first ran on a corner of the map. The machine's load was about 55 on 32 cores, so a figure may be off by half.
-An earlier median of 0.17 was at 50 million cells, with both sides' compilers timed, and cannot be compared with this.
+These are processor seconds from one run each of `testing/bench/python/everyday.py`, at 200 million cells. One node had 3 processors, no reuse and no trained cache, and had run most of these before.
+xarray read uncompressed float32 from the page cache, with numbagg on one thread. The machine's load was 130 to 290 on 32 cores, so a figure may be off by half.
+
+**An earlier run gave a median of 0.68, and the rise is not a gain.** Of these jobs only that for thirty days has changed since. xarray took about twice as long as it had at a load of 55, and the nodes about the same.
+The true median is probably between the two. It needs a quiet machine.
 
 | expression | client | node | xarray | xarray's time over ours |
 |---|---|---|---|---|
-| gradient | 0.15 | 22.07 | 1.00 | 0.05 |
-| eddies | 0.16 | 18.81 | 1.43 | 0.08 |
-| no skipping | 0.37 | 3.09 | 0.30 | 0.09 |
-| integral | 0.11 | 6.12 | 0.88 | 0.14 |
-| any | 0.02 | 1.09 | 0.22 | 0.20 |
-| by a level's label | 0.04 | 4.37 | 0.91 | 0.21 |
-| days of the year | 1.19 | 15.74 | 4.00 | 0.24 |
-| thirty days | 0.29 | 10.97 | 3.76 | 0.33 |
-| weighted | 0.03 | 3.41 | 1.13 | 0.33 |
-| quantiles | 0.33 | 43.68 | 14.90 | 0.34 |
-| summer days | 0.06 | 0.42 | 0.18 | 0.38 |
-| water years | 0.07 | 1.18 | 0.47 | 0.38 |
-| coarsen | 0.09 | 3.11 | 1.26 | 0.39 |
-| zones | 0.10 | 5.21 | 2.91 | 0.55 |
-| diff | 0.07 | 3.36 | 1.95 | 0.57 |
-| degree days | 0.08 | 1.36 | 0.85 | 0.59 |
-| anomaly | 0.10 | 2.89 | 1.93 | 0.64 |
-| static mask | 0.05 | 0.91 | 0.70 | 0.72 |
-| model less obs | 0.05 | 1.33 | 1.20 | 0.87 |
-| less the mean | 0.02 | 2.29 | 2.06 | 0.89 |
-| map of years | 0.10 | 1.04 | 1.03 | 0.90 |
-| correlation with an index | 0.12 | 10.25 | 9.80 | 0.95 |
-| month ends | 0.35 | 1.99 | 2.25 | 0.96 |
-| five days | 0.09 | 3.65 | 3.83 | 1.02 |
-| day of the maximum | 0.04 | 1.35 | 1.43 | 1.03 |
-| lagged correlation | 0.18 | 8.90 | 10.68 | 1.18 |
-| between levels | 0.08 | 1.84 | 2.41 | 1.26 |
-| seasons | 0.06 | 0.55 | 0.85 | 1.41 |
-| time mean | 0.05 | 0.79 | 1.24 | 1.47 |
-| xr.where | 0.04 | 1.21 | 1.93 | 1.55 |
-| trend | 0.07 | 3.00 | 6.01 | 1.96 |
-| dry spell | 0.05 | 2.31 | 13.07 | 5.54 |
-| stations | 0.04 | 0.19 | 2.17 | 9.50 |
-| bins | 0.05 | 7.08 | 113.58 | 15.93 |
+| days of the year | 1.40 | 17.43 | 2.19 | 0.12 |
+| no skipping | 0.39 | 2.57 | 0.55 | 0.19 |
+| quantiles | 0.22 | 34.93 | 10.35 | 0.29 |
+| integral | 0.08 | 4.88 | 1.57 | 0.32 |
+| month ends | 0.43 | 1.72 | 0.72 | 0.33 |
+| eddies | 0.17 | 12.36 | 5.62 | 0.45 |
+| gradient | 0.20 | 14.30 | 8.38 | 0.58 |
+| coarsen | 0.08 | 2.73 | 1.71 | 0.61 |
+| any | 0.03 | 0.65 | 0.48 | 0.71 |
+| weighted | 0.05 | 3.96 | 3.20 | 0.80 |
+| zones | 0.11 | 7.14 | 6.25 | 0.86 |
+| by a level's label | 0.04 | 3.33 | 3.10 | 0.92 |
+| water years | 0.07 | 0.90 | 0.89 | 0.92 |
+| thirty days | 0.13 | 7.53 | 9.40 | 1.23 |
+| five days | 0.20 | 4.98 | 6.74 | 1.30 |
+| map of years | 0.15 | 0.80 | 1.43 | 1.51 |
+| trend | 0.10 | 4.62 | 7.37 | 1.56 |
+| between levels | 0.06 | 1.58 | 2.68 | 1.64 |
+| anomaly | 0.12 | 2.34 | 4.33 | 1.76 |
+| correlation with an index | 0.23 | 13.96 | 26.44 | 1.86 |
+| lagged correlation | 0.27 | 13.21 | 25.89 | 1.92 |
+| day of the maximum | 0.05 | 1.23 | 2.90 | 2.27 |
+| diff | 0.05 | 2.03 | 5.03 | 2.42 |
+| summer days | 0.03 | 0.14 | 0.43 | 2.50 |
+| less the mean | 0.04 | 1.87 | 5.69 | 2.98 |
+| static mask | 0.02 | 0.57 | 1.85 | 3.15 |
+| xr.where | 0.04 | 1.69 | 6.05 | 3.50 |
+| seasons | 0.04 | 0.48 | 1.83 | 3.54 |
+| degree days | 0.10 | 1.02 | 4.39 | 3.94 |
+| model less obs | 0.03 | 0.85 | 4.23 | 4.83 |
+| time mean | 0.02 | 0.40 | 2.63 | 6.26 |
+| dry spell | 0.08 | 3.03 | 28.34 | 9.12 |
+| bins | 0.13 | 12.03 | 113.37 | 9.32 |
+| stations | 0.02 | 0.08 | 1.15 | 11.16 |
 
 Over six of them, the client's peak memory was 216 MB at 4 million cells, and 232 MB at 200 million. It grows with the result, and not with the cells.
 
@@ -124,13 +127,49 @@ Processor seconds on the node, at 200 million cells, before the scanners changed
 
 `xr.corr` as the one aggregate `corr`, and a stride as a remainder, were not timed alone. The second is for size: every other step of ten years was too large a table.
 
+### Long windows as joins
+
+A whole window of over 16 even steps of a stored variable is now two window joins, a sum and a count, where it was a chain of running values. Node seconds for `rolling(...).mean().max("time")`, run in turn, once each:
+
+| steps | 5 | 9 | 15, centred | 30 | 31, centred |
+|---|---|---|---|---|---|
+| chain | 3.1 | 4.2 | 7.4 | 14.4 | 16.7 |
+| joins | 6.2 | 6.8 | 7.9 | 6.5 | 7.8 |
+
+### Other lowerings that were timed
+
+The guess was that the client wrote needlessly slow jobs. So simpler ones were written by hand, and timed in node seconds, once or twice each. None of these was built.
+
+| expression | as lowered | by hand | what was written |
+|---|---|---|---|
+| gradient | 12.3 | 11.3 | One difference, without the weights of the ends. The same level's plain `std` takes 1.0, so the time is the exchange's. |
+| integral | 4.7 | 3.5 | A sum without its tests of gaps |
+| by a level's label | 3.5 | 1.8 | The factor left out, to be applied afterwards |
+| weighted | 5.1 | 5.1 | Sums for each row, to be weighed afterwards |
+| eddies | 10.7 | 11.2 | `var` for each row and step, in one scan |
+| zones | 8.0 | 11.1 | A loop over the classes, with `where` |
+| zones | 8.0 | 0.9 for each of 4 | A job for each class. It wins up to eight classes, but is no longer one job. |
+| days of the year | 20.2 | 19.9 | Classes in place of the cycle |
+| trend | 4.2 | 2.5 | The slope alone, without the means that a lone value needs |
+| a count of `x > 290` | 1.3 | 0.4 | The test as the job's `where`. It would change the text of saved jobs. |
+
+**The size of the tiles matters more than any of those.** The grid with levels would have 10.4 million values in a long tile, just over the limit, and so has 5,120 base tiles. With `--tiles long` it took these, in seconds of client and node, run in turn:
+
+| | by a level's label | weighted | integral | between levels | gradient | eddies |
+|---|---|---|---|---|---|---|
+| base | 2.8 | 3.9 | 3.7 | 1.4 | 11.5 | 12.0 |
+| long, twice | 1.2, 1.0 | 1.6, 1.6 | 1.2, 1.0 | 0.4, 0.4 | 1.3, 1.1 | 4.1, 3.7 |
+
+The limit keeps a piece under 16 MiB, and was left alone. A size between the two, with long tiles' trixels and a shorter time, would serve such grids.
+
 ### What is left
 
 | cause | evidence | expressions |
 |---|---|---|
-| A global grid of one degree has about 30 cells in a tile | Its plain mean takes 3 to 5 s, and that of the quarter-degree grid 0.3 to 0.8. | gradient, eddies, integral, weighted, by a level's label |
+| A global grid of one degree with levels gets base tiles | Its plain mean takes 3 to 5 s, and that of the quarter-degree grid 0.3 to 0.8. | gradient, eddies, integral, weighted, by a level's label |
 | Many groups | 300 ns for each by month, and 900 by day of the year. Half of the latter goes to writing, sending and merging exact partials. | no skipping, days of the year, month ends, coarsen |
 | A stage by step | About 200 ns a value | eddies, coarsen |
 | An exchange cuts and hashes every layer, read or not | Two thirds of a job with one offset. Sites of more than two nodes still pay it for most tiles. | gradient |
-| A lag is a chain of running values | 2.4 s for one, and 11 for thirty. Window joins have since become quicker, so `windows.py` may now choose wrongly. | diff, five days, thirty days |
+| A lag is a chain of running values | 2 s for one, and about 0.5 for each further one | diff, five days |
+| Quantiles over years take several passes | 20 s for one, and 35 to 42 for three | quantiles |
 | Pairs with a stage or a running value | 45 to 50 ns a cell, where `slope` takes 15 | both correlations |

@@ -95,11 +95,27 @@ For infinities there were three options. Carrying a sign of infinity beside ever
 A counter of steps that are not finite would be free, but is in every scanner. **The client writes a test instead** (`query/infinities.py`): where a step has a pole that is not masked later, the
 entry becomes the largest float. The result is then computed from cells, or refused. It costs one `max` of a condition in jobs that divide by a variable, which has not been timed, and nothing in others.
 
+## What an independent check found
+
+It compared about 400 more expressions with xarray, and ran xclim and 21 of the expressions with flox and bottleneck installed.
+
+| kind | what happened | now |
+|---|---|---|
+| `resample(time="MS").mean("lon")` | It pooled time too, as 0.3.0 documented. xarray keeps every step. | xarray's answer, with a warning, since a program for 0.3.0 gets another shape. `groupby(time="MS")` is not xarray's spelling, and still pools. |
+| `groupby(time="MS")` on a grid | An AttributeError, though it is documented | A job's own |
+| `prod` and `cumprod` that overflow | Missing, where numpy's are infinite | Tested like a division |
+| Groups of `xr.where(...)`, with flox | A TypeError | They fetch the cells at flox's first step. Letting flox go on with lazy values was tried, but it writes into what it takes for views. |
+| xclim's `bootstrap=True` | A coordinate named `_bootstrap` was no attribute. | Mended |
+| `xr.where`, `xr.corr`, `xr.concat` of a swath | xarray's own TypeError | A refusal with the remedy. The values claim xarray's class, so that its functions look inside. Fetching there would pair rows of different snapshots. |
+| `reindex_like(method="nearest")`, `isel` by `argmax`, a `concat` of over four models, `interpolate_na` with limits | They fetched cells, or staged all of them. | On the nodes. The tutorial's first question is now plain xarray, and is one job with one join. |
+| The coordinate `crs` of a map | xarray has none. | Dropping it was tried and undone, since 0.3.0 promised the file's coordinates. |
+
 ## What still differs
 
 - Means that are stamped at their end go by their period in a job's own spellings, on purpose. After any other step they go by their stamp, as in xarray.
 - `sel(lon=slice(-30, 30))` on labels from 0 wraps, and a slice of latitudes may run against its axis. xarray gives a part, or nothing. After a step that no job spells, they are xarray's.
-- `resample(time="MS").mean("lon")` pools time too, as programs for 0.3.0 expect. xarray would not group at all. That is its documented meaning. To follow xarray, delete `groups.pooling_keys`, and drop the job's spelling there.
+  They stay, since latitudes may ascend and longitudes are modulo 360 by the rule itself, and the manual's own example is `slice(350, 40)`.
+- `apply_ufunc` needs `dask="parallelized"`, and xarray's own class cannot group by lazy values. Both errors are xarray's own, and name a remedy.
 - Narrow whole numbers do not wrap round, and `astype("f4")` does not round. Julian dates come back as the same dates of the standard calendar.
 - Datasets from before 0.4.0, saved results, and a swath whose first file lay in the east, do not know their labels of longitude.
 - Files, saves and `store.job(id)` have whole cycles, longitudes from -180, standard dates, and no infinities.
@@ -112,13 +128,13 @@ The track's folders are `clients/python/src/trixel` (but for `ingest/`), `testin
 2. **Give jobs three things,** each of which removes a detour of the client's: a `lookup` in a table, for local arrays of any size; an `offset` join in steps of time, either way;
    and running values that go backward, for `bfill` and `interpolate_na`. None is begun. As mere spellings of nested `if` and of running values they would gain nothing, so each needs the scanners.
    [The detours](../../docs/guide/analyses.md#other-steps-and-tables) are open to any job.
-3. **Give swaths a shape.** `xr.where`, `xr.corr` and `xr.concat` of a swath raise a `TypeError`, and a model along a track fetches the track. Their number of rows is not known without listing granules.
+3. **Give swaths a shape.** `xr.where`, `xr.corr` and `xr.concat` of a swath are refused, and a model along a track fetches the track. Their number of rows is not known without listing granules.
 4. **Keep more of `xr.where(...)` on the nodes.** It gives xarray's own class. numbagg's sums, means and fills are caught by name. bottleneck's are not ufuncs, so they fetch cells.
 5. **Let a formula of coordinates stay one.** `(lat > 40) & (lon < 9)` on a curvilinear grid becomes a local array as soon as one step has no job's spelling, and then fetches cells.
 6. **Retire the job's own spelling for grids.** It remains for omitted limits and further saves. If a graph's selection remembered which ends were omitted, `labelled/spellings.py`,
    `dropped`, `lacking` and most of `as_in_xarray.py` could go, and there would be one rule for snapshots.
 
-The 58 expressions pass from an installed wheel, with bottleneck and without Dask or numbagg, on xarray 2026.9.0 and on 2025.6.0. flox has not been tried.
+The 58 expressions pass from an installed wheel, with bottleneck and without Dask or numbagg, on xarray 2026.9.0 and on 2025.6.0. With flox, xarray's own count of a group of missing values may be NaN, and ours stays 0.
 
 Extend the chains of `test_everyday_xarray.py` with each new operation before writing it. They run each chain on the nodes and again in numpy, and print one that can be run by hand.
 They draw no swaths, saved datasets or steps that are stamped at their end.
