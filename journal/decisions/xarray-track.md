@@ -110,6 +110,8 @@ It compared about 400 more expressions with xarray, and ran xclim and 21 of the 
 | `reindex_like(method="nearest")`, `isel` by `argmax`, a `concat` of over four models, `interpolate_na` with limits | They fetched cells, or staged all of them. | On the nodes. The tutorial's first question is now plain xarray, and is one job with one join. |
 | The coordinate `crs` of a map | xarray has none. | Dropping it was tried and undone, since 0.3.0 promised the file's coordinates. |
 
+The tutorial first put its swath in boxes with xarray's `groupby`, in memory. That took 2 s with numbagg on one thread, and over four minutes with all threads on a starved machine. It now draws points.
+
 ## What still differs
 
 - Means that are stamped at their end go by their period in a job's own spellings, on purpose. After any other step they go by their stamp, as in xarray.
