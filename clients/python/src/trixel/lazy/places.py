@@ -1,5 +1,6 @@
 """Where the values of a graph's node lie among the cells of a query."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -9,7 +10,7 @@ import numpy as np
 from trixel import times
 from trixel.catalog import Catalog
 from trixel.lazy import graph
-from trixel.lazy.graph import Index, Node, Values, View
+from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.query.area import HALF_TURN, TURN
 from trixel.query.frames import MAP, Cells
 from trixel.query.model import Query
@@ -66,6 +67,11 @@ class Source(Node):
     description: str = ""
 
 
+def reads_cells(node: Node) -> bool:
+    """Whether it is worked out from stored cells, with no reduction between."""
+    return any(isinstance(each, Source) for each in graph.walk(node, into=lambda each: not isinstance(each, Reduced)))
+
+
 def _tight(labels: Values) -> Values:
     """Compact along every axis on which it varies only by its gaps."""
     for axis in graph.varying(labels) if len(graph.varying(labels)) > 1 else ():
@@ -77,6 +83,11 @@ def _tight(labels: Values) -> Values:
 
 def used(labels: Values) -> Values:
     return np.unique(labels[~np.isnan(labels)])
+
+
+def are_alike(one: Values, other: Values) -> bool:
+    """Whether comparing them takes no more than their own room."""
+    return math.prod(np.broadcast_shapes(one.shape, other.shape)) <= max(one.size, other.size)
 
 
 def positions_in(domain: Values, labels: Values) -> Values:
