@@ -12,6 +12,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Enough sites stay whole as others join](decisions/a-whole-site.md)
 - [Admission control, and limits on connections](decisions/admission-control.md)
 - [Amplification: small requests that stored data makes large](decisions/amplification.md)
+- [What the main job spends around its loops](decisions/around-the-loops.md)
 - [Who reads an array in memory](decisions/arrays-in-memory.md)
 - [Backups of the catalog, and undoing a drop](decisions/backups.md)
 - [Cutting short periods into bands first](decisions/bands-first.md)
@@ -79,6 +80,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Loading an archive with one command](decisions/loading-archives.md)
 - [A federation on one machine](decisions/local-cluster.md)
 - [Steps with long bounds are kept once for each trixel](decisions/long-bounds.md)
+- [Fewer calls, and a merger that does not drown itself](decisions/long-chunks.md)
 - [Long tiles: where to start from](decisions/long-tiles-track.md)
 - [Long tiles: three sizes, and joins between them](decisions/long-tiles.md)
 - [A node that has lost a route](decisions/lost-routes.md)
@@ -102,6 +104,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Reading archives' formats with Python's libraries](decisions/python-readers.md)
 - [Exact quantiles without moving values](decisions/quantiles.md)
 - [A small job's snapshot by a quorum read](decisions/quorum-reads.md)
+- [Racks](decisions/racks.md)
 - [Ratis 3.3.1, and the folder of the log](decisions/ratis-3.3.1.md)
 - [Ratis's log: a writer out of step](decisions/ratis-log.md)
 - [Reading files](decisions/readers.md)
@@ -128,6 +131,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Scanning a tile](decisions/scanning.md)
 - [Scheduling](decisions/scheduling.md)
 - [A scanner for groups with few values](decisions/series-scan.md)
+- [Several disks a node](decisions/several-disks.md)
 - [One log entry for all the jobs of a tick](decisions/shared-confirmations.md)
 - [Keeping a regions file once](decisions/shared-regions.md)
 - [Removals are signed by the authority](decisions/signed-removals.md)
@@ -172,6 +176,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [Whole analyses against xarray](measurements/analyses.md)
 - [An audit of the shipped readings, and some leads on files](measurements/audit-of-shipped-readings.md)
 - [The catalog at 3 million ingests](measurements/catalog-size.md)
+- [An independent check of quorum reads, format 10 and long chunks](measurements/check-of-quorum-reads.md)
 - [What the fixes of 0.4.0 cost](measurements/cost-of-0-4-fixes.md)
 - [What the fixes of 0.3.0 cost](measurements/cost-of-fixes.md)
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
@@ -180,6 +185,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [The figures of release 0.3.0](measurements/figures-of-0.3.0.md)
 - [The fourteen shapes of job, after their second round](measurements/fourteen-shapes.md)
 - [The gallery, and the tutorial as a new user](measurements/gallery.md)
+- [Why a node of a large site does half as much](measurements/half-as-much.md)
 - [How fast a grid is ingested](measurements/ingest-speed.md)
 - [A job's time outside the scan](measurements/job-path.md)
 - [The release on 180 machines](measurements/last-run-on-180.md)
@@ -190,12 +196,15 @@ Benchmarks and checks as they were run, with the failed ones.
 - [Following the operator's guide from the archive](measurements/operating-from-the-archive.md)
 - [Making the peers fast](measurements/peers.md)
 - [The check of the promises for release 0.2.0](measurements/promise-check-of-0-2.md)
+- [The check of the promises for release 0.4.0](measurements/promise-check-of-0-4.md)
 - [The check of the promises, with the features of release 0.2.0](measurements/promise-check-of-new-features.md)
 - [Checks of the promises](measurements/promise-checks.md)
 - [What Trixel promises](measurements/promises.md)
 - [The cost of the Python client](measurements/python-client.md)
 - [Faults on real machines](measurements/real-machines.md)
+- [What a refill costs](measurements/refill-cost.md)
 - [Release 0.2.0 against `517434b7`](measurements/release-0-2-against-517434b7.md)
+- [Every earlier reproduction, run again](measurements/reproductions-on-0-4.md)
 - [What a short command costs](measurements/short-commands.md)
 - [The test suite on four and eight cores](measurements/small-machines.md)
 - [Fault tests that had been loosened: the verdicts](measurements/strict-fault-tests.md)
