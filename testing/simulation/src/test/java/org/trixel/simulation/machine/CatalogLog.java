@@ -58,6 +58,7 @@ public final class CatalogLog {
     private final List<Hold> holds = new ArrayList<>();
     private List<Member> voters;
     private int elections;
+    private boolean refusesReads;
     private Duration answerDelay = Duration.ZERO;
     private Optional<Duration> tick = Optional.empty();
     private List<Proposal> sharers = new ArrayList<>();
@@ -232,6 +233,9 @@ public final class CatalogLog {
      * readers that lag. No answer comes from a voter that is out of reach.
      */
     CompletableFuture<LogTail> readTail(Host reader, VoterSeat seat, List<String> seats) {
+        if (refusesReads) {
+            return CompletableFuture.failedFuture(new IllegalStateException("This voter cannot answer"));
+        }
         CompletableFuture<LogTail> answer = new CompletableFuture<>();
         Host voter = nodes.get(seat.node());
         if (voter == null || !links.isOpen(reader, voter) || links.breaks()) {
@@ -249,6 +253,12 @@ public final class CatalogLog {
             }
         });
         return answer;
+    }
+
+    /** Until the result is run, quorum reads come to nothing, so every job is written first. */
+    public Runnable refuseReads() {
+        refusesReads = true;
+        return () -> refusesReads = false;
     }
 
     /** From now on the answers of quorum reads take so much longer on their way back. */

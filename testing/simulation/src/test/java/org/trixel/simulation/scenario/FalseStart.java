@@ -37,11 +37,13 @@ record FalseStart(Cluster cluster, boolean isPeaceful) {
                 InterruptibleWaits.sleep(TO_COMMIT);
             }
             Runnable confirm = cluster.log().holdBack(Command.KindCase.CONFIRM);
+            Runnable allowReads = cluster.log().refuseReads();
             taskGroup.start(job);
             InterruptibleWaits.sleep(TO_SCAN);
             commit.run();
             InterruptibleWaits.sleep(TO_COMMIT);
             confirm.run();
+            allowReads.run();
             taskGroup.awaitAll();
         }
         untap.run();
