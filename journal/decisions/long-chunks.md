@@ -57,8 +57,8 @@ their one thread shares the core with 16 carriers. We read it as follows. All ho
 |---|---|
 | A scatter has at most 32 hedges under way, and one straggler's more. | In a test with 200 silent holders, at most 32 of their calls are hedged. |
 | A node that hears many neighbours late hedges no large job for silence, and batches its retries. | Lateness against the other calls still counts. |
-| When 20 are late at once, it gives a ping 40 s and not 20. | Losing half of a large site to silence may cost large jobs that much. |
-| Such a merger that lacks tiles gives the chunk up as overloaded, so that another node gets it. | The one job that failed on 492 machines had waited a minute at a merger that took every holder for dead. |
+| When 20 are late at once, it gives a ping 40 s and not 20. | Losing half of a large site to silence may cost large jobs and ingests that much. |
+| Such a merger that lacks tiles gives the chunk up as overloaded, so that another node gets it. | The one job that failed on 492 machines had waited a minute at a merger that took every holder for dead. An independent reading found that this kept a job for one site from trying the others, so a merger that may not wait is exempt. No test reaches either case. |
 | At a site of 20 or more, a scan is looked at every 2 s and not 0.5. | A frozen holder fails the call after 6 s and not 3.5. Small jobs have their timer, and ping for themselves. |
 | The lacking tiles are kept apart, and a straggler of many tiles is looked at less often. | They were 5% and 8% of that node's samples. |
 

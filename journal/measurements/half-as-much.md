@@ -55,3 +55,22 @@ Nothing that began after the kill failed. In the 30 s after it the small jobs' p
 ## The second run on 492
 
 Its question was written first: with [fewer calls, and a merger that does not multiply them](../decisions/long-chunks.md), does any node still overload itself, and do the others still idle?
+
+It ran commit `1ad5a4846`, which has [quorum reads](../decisions/quorum-reads.md) too, on other machines that were as slow: the fixed loop took 34.3 ms (23 to 50). The steps were the same. No gain here is that of one change alone.
+
+| minute of the mix | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8, after the kill |
+|---|---|---|---|---|---|---|---|---|
+| Large jobs, million cells/s a core | 170 | 331 | 378 | 371 | 376 | 411 | 431 | 384 |
+| Small jobs' p50; p99, s | 0.86; 14 | 0.40; 3.6 | 0.33; 2.7 | 0.34; 3.1 | 0.31; 3.1 | 0.28; 2.9 | 0.26; 2.6 | 0.30; 3.3 |
+| The median ingest, s | 35 | 36 | 20 | 6.6 | 7.6 | 7.1 | 7.7 | 20 |
+| The same in the first run | 75 | 128 | 175 | 212 | 202 | 193 | 155 | 118 |
+
+**No job or ingest failed, of 32,000,** though a tenth of a site was killed again. Two of the six drivers had ended their checks when the machines were given back: 10,650 jobs' cells were counted, two jobs were compared with the reference, and none was wrong.
+
+- **The tail and the ingests gained, and the warm rate did not.** It is 0.40 of the small run's, or 0.63 without the hosts' share. The small run was not repeated with this build.
+- **A second of scanning yields a third more cells,** which fits the longer chunks. But a node now scans for 7.4 s of 30, and idles for 8.5.
+- **One node drowned, where six had,** and two more began to. That one, `a-76`, fell behind in the first half minute of the *load*, as a relay of ingests, and never recovered. Its host took a fifth of its time, and it had 1,900 sockets.
+  The load took 394 s for 250, and its site's rate stayed at 335 where the others reached 470. So the bounds on mergers do not cover the whole kind.
+
+**What is left.** A chunk ends with its slowest holder, and these hosts differ twofold, so the quick nodes wait. The window of chunks shrank as they grew longer, which may have added to that: try a wider one first.
+Then bound a node's open calls of all kinds, and have a drowned node say so, so that its tiles go to their other holders.

@@ -111,9 +111,12 @@ final class ChunkTask {
         }
     }
 
-    /** Such a node takes healthy holders for dead. Its coordinator asks another merger, or its client another node. */
+    /**
+     * Such a node takes healthy holders for dead. Its coordinator asks another merger, or its client another node. A merger
+     * that may not wait says what it lacks instead, which sends its coordinator on to other sites.
+     */
     private void handOverIfSwamped() {
-        if (node.network().health().isSwamped()) {
+        if (order.timeout().isPositive() && node.network().health().isSwamped()) {
             throw new TrixelException(
                     ErrorCode.OVERLOADED,
                     "Node %s is too busy to hear the holders of the job's tiles. Try again later or at another node.",
