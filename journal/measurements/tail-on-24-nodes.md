@@ -31,4 +31,5 @@ Nothing failed. In each run the cells of all 936 jobs were counted, and the refe
 - A phase has 229 to 239 jobs, so its p99 is about its third slowest.
 - The data is tiny, so this times a job's path and not its scans.
 - The jobs go through the Java client's `run`, which shows no id. A job whose id is shown still waits for the catalog's write, and was not timed.
+- The column `CATALOG` of the report is left out. Its probe describes a dataset, which was a write to the log and is now a quorum read, so the two commits do not time the same thing.
 - `slow` over `mix`, whose target is 0.8, was not measured.
