@@ -14,7 +14,7 @@ import org.trixel.protocol.rpc.TaskGroup;
 
 /**
  * Measures the latency of writes to the catalog's log in the background, through each node in turn, until it is closed.
- * The probe is a request to describe a dataset, which takes one such write.
+ * The probe is a request to list the datasets, which takes one such write.
  */
 final class CatalogProbe implements AutoCloseable {
     static final String KIND = "catalog_write";
@@ -24,12 +24,12 @@ final class CatalogProbe implements AutoCloseable {
     private final TaskGroup thread = new TaskGroup(1);
     private volatile boolean isOver;
 
-    CatalogProbe(ClientPool clients, String dataset) {
+    CatalogProbe(ClientPool clients) {
         thread.start(() -> {
             try (TaskGroup writes = new TaskGroup(Integer.MAX_VALUE)) {
                 for (int turn = 0; !isOver; turn++) {
                     int user = turn;
-                    writes.start(() -> time(() -> clients.of(user).dataset(dataset)));
+                    writes.start(() -> time(() -> clients.of(user).datasets()));
                     InterruptibleWaits.sleep(GAP);
                 }
                 writes.awaitAll();

@@ -69,7 +69,7 @@ public final class TailBenchmark {
                         .orElse(InjectedFault.NONE);
                 NodeWatch watch =
                         local.map(cluster -> new NodeWatch(cluster.nodes())).orElse(null);
-                CatalogProbe probe = new CatalogProbe(clients, archive.cloud().name());
+                CatalogProbe probe = new CatalogProbe(clients);
                 Flooder flooder = phase == TailPhase.FLOOD ? new Flooder(++rounds) : null) {
             MixDriver driver = new MixDriver(archive, specOf(phase), through);
             MixReport report = driver.run(++rounds, injectedFault::strike);
