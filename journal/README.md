@@ -189,11 +189,13 @@ Benchmarks and checks as they were run, with the failed ones.
 - [How fast a grid is ingested](measurements/ingest-speed.md)
 - [A job's time outside the scan](measurements/job-path.md)
 - [The release on 180 machines](measurements/last-run-on-180.md)
+- [Long chunks and quorum reads on 180 machines](measurements/long-chunks-on-180.md)
 - [Did the bounds on memory slow the mix?](measurements/mix-regression.md)
 - [The mix and its tail](measurements/mix.md)
 - [From a node's start until it is ready](measurements/node-start.md)
 - [What a node spends on warming up](measurements/node-warm-up.md)
 - [Following the operator's guide from the archive](measurements/operating-from-the-archive.md)
+- [The peer to beat, at release 0.3.0 and now](measurements/peers-against-0.3.0.md)
 - [Making the peers fast](measurements/peers.md)
 - [The check of the promises for release 0.2.0](measurements/promise-check-of-0-2.md)
 - [The check of the promises for release 0.4.0](measurements/promise-check-of-0-4.md)
@@ -210,6 +212,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [Fault tests that had been loosened: the verdicts](measurements/strict-fault-tests.md)
 - [Are the changed fault tests as strict as they were?](measurements/strictness-of-fault-tests.md)
 - [Scheduling the test suite](measurements/suite-time.md)
+- [The small jobs' tail on 24 local nodes, with and without quorum reads](measurements/tail-on-24-nodes.md)
 - [Ten years on 180 machines](measurements/ten-years-on-180.md)
 - [The release against the last one and the baseline](measurements/three-commits.md)
 - [The upgrade from 0.3.0 to 0.4.0, on real products](measurements/upgrade-to-0-4.md)
