@@ -5,17 +5,18 @@ The track's folders are `query` and `rpc` in `server/node`, and `testing/bench`.
 
 ## Targets
 
-| | at 0.3.0 | target | phase of `bench tail` |
-|---|---|---|---|
-| 3 x 8 local nodes: p99 with a node frozen; restarted; the leader killed | 1.5; 0.45; 1.8 s | 0.5 s | `frozen`, `restarted`, `leaderless`, beside `light` |
-| There, large jobs with one node at a sixth of its speed | 0.38 | 0.8 | `slow` over `mix` |
-| The mix on 180 machines: small jobs' p50; p99 | 0.4; 1.7 to 2.3 s | 0.2; 0.5 s | |
-| Its p99 after a node dies; after a site and two nodes do | 1.3; 5.4 s | 1; 3 s | |
-| Its p99 in the second minute after all restart | 6 to 14 s | 2 s | |
-| The busiest node under 50-fold skew, over the median | 8.2 | 1.5 | `bench skew` |
-| Each of 1,000 nodes, over one of 57; their p99 | 0.43 to 0.48 at 492; 2.3 to 6.6 s | 0.85; 1 s | |
+| | at 0.3.0 | now | target | phase of `bench tail` |
+|---|---|---|---|---|
+| 3 x 8 local nodes: p99 with a node frozen; restarted; the leader killed | 1.5; 0.45; 1.8 s | [0.30; 0.27; 0.16 at worst](../measurements/tail-on-24-nodes.md) | 0.5 s | `frozen`, `restarted`, `leaderless`, beside `light` |
+| There, large jobs with one node at a sixth of its speed | 0.38 | 0.86 on 1 x 8 | 0.8 | `slow` over `mix` |
+| The mix on 180 machines: small jobs' p50; p99 | 0.4; 1.7 to 2.3 s | 0.37; 2.9 | 0.2; 0.5 s | |
+| Its p99 after a node dies; after a site and two nodes do | 1.3; 5.4 s | 8.9; 24 | 1; 3 s | |
+| Its p99 in the second minute after all restart | 6 to 14 s | 6.1 | 2 s | |
+| The busiest node under 50-fold skew, over the median | 8.2 | SKEW | 1.5 | `bench skew` |
+| Each of 1,000 nodes, over one of 57; their p99 | 0.43 to 0.48 at 492; 2.3 to 6.6 s | 0.40 at 492, or 0.63 for equal hosts; 2.6 | 0.85; 1 s | |
 
-**Start from [the run on 180 machines](../measurements/faults-on-180.md).** There this path first collapsed, and once mended was level with that of 0.3.0. No target for real machines is met.
+**Start from the last runs [on 180 machines](../measurements/long-chunks-on-180.md) and [on 492](../measurements/half-as-much.md).** No job failed in either, and no target for real machines is met.
+The figures of 0.3.0 on 180 machines are from quicker hosts: on hosts like these, [its job path](../measurements/faults-on-180.md) gave 0.8; 6.7 s, and 40 s in the second minute. Its faults were not timed there.
 
 Each row below is one run of one-processor nodes, with every job's cells counted and a few jobs compared with the reference. None failed.
 
@@ -61,7 +62,7 @@ These come from prototypes on 3 to 24 one-processor nodes, one to three runs eac
 | No late binding. | 2.2 jobs a second with slow nodes, but 2.3 against 3.0 to 3.6 without. |
 | No bucket on fewer nodes, and no shared queue lengths. | Modelled at 333 nodes a site, with slow nodes: 33% and 55% of the cores, against 56% today. |
 
-The model explains half of the loss on 492 machines. Time a fixed loop on every machine in the next large run, to tell cold code and shared hosts from the design.
+On 492 machines, [slower hosts and idling](../measurements/half-as-much.md#where-the-rest-goes) make up most of the loss.
 
 ## The next parts
 
@@ -71,8 +72,8 @@ The two lists share no file within a step. Anything that changes a message's mea
 
 | step | files | done when |
 |---|---|---|
-| 1. Take the figures on 3 x 8, on a quiet machine. | | Every phase above has three runs of each release, in turn. The `mix` and `triple` phases lose nothing to the timer. |
-| 2. Time [long chunks and the spared leader](long-chunks.md) on real machines, and see whether a merger still drowns. Then restart the 180 machines under the mix, beside a control, and with and without the wait of large jobs. | `LongChunks`, `SparedVoters`, `ChunkWindow` | The second minute gives 2 s, and no job fails. |
+| 1. Take `slow` and `mix` on 3 x 8, on a quiet machine. | | `slow` gives 0.8, and `mix` and `triple` lose nothing to the timer. |
+| 2. Bound a node's open calls of every kind, since a relay of ingests still drowned. Then try a wider window of long chunks, and deal tiles by each holder's speed. | `GrpcNetwork`, `SiteRelay`, `ChunkWindow`, `ReplicaLocator` | No node of 492 takes its site for dead, and the median one does not idle. |
 | 3. Count the verdicts there again. In place of the backoff, try a patience that follows the site's slowest recent ping. | `SlownessJudge`, `HealthNews` | A healthy site under the mix gives next to none, and `slow` and `frozen` lose nothing. |
 | 4. Let a merger at another site decline when it is busy, as a combiner does. That would replace the pings, and make sharing and offloading one rule. | `SiteChooser`, `ChunkSlots`, `MergerPlacement`, `Combiners` | `one_site` loses nothing. `ScatterGather.accept`, which takes each tile once, is unchanged. |
 
@@ -83,7 +84,7 @@ The other choosers were read, and left. `OneSitePolicy` and `NearLimitPolicy` sa
 
 | step | files | done when |
 |---|---|---|
-| 1. Time the quorum reads on a quiet machine, and with 15 voters. Give the chaos runs jobs that show no id. | `QuorumReads`, `testing/chaos` | `leaderless` gives 0.5 s on 3 x 8, and a relay's rounds cost little. |
+| 1. Give the chaos runs jobs that show no id, and freeze a relay of quorum reads. | `QuorumReads`, `testing/chaos` | No promise breaks, and a relay's rounds cost little. |
 | 2. Free `run --json` and `compute` of the leader, which takes [records that the voters keep](quorum-reads.md#2-the-decisions). | `JobWriteBatcher`, `JobPlanner.recordOf` | No promise has an exception. |
 | 3. Time a call and a tile on a quiet machine. Then try one lasting stream between two nodes, and a scanner that outlives its call. | `ScanService`, `NodeConnection` | 0.2 and 0.1 ms, and the tests of fairness pass unchanged. |
 | 4. One read for a whole cold piece, after [direct reads](direct-reads.md). | `ReadPlan` | Near the 0.15 s that the disk needs. |

@@ -65,7 +65,7 @@ It ran commit `1ad5a4846`, which has [quorum reads](../decisions/quorum-reads.md
 | The median ingest, s | 35 | 36 | 20 | 6.6 | 7.6 | 7.1 | 7.7 | 20 |
 | The same in the first run | 75 | 128 | 175 | 212 | 202 | 193 | 155 | 118 |
 
-**No job or ingest failed, of 32,000,** though a tenth of a site was killed again. Two of the six drivers had ended their checks when the machines were given back: 10,650 jobs' cells were counted, two jobs were compared with the reference, and none was wrong.
+**No job or ingest failed, of 32,700,** though a tenth of a site was killed again. Two of the six drivers had ended their checks when the machines were given back: 10,650 jobs' cells were counted, two jobs were compared with the reference, and none was wrong.
 
 - **The tail and the ingests gained, and the warm rate did not.** It is 0.40 of the small run's, or 0.63 without the hosts' share. The small run was not repeated with this build.
 - **A second of scanning yields a third more cells,** which fits the longer chunks. But a node now scans for 7.4 s of 30, and idles for 8.5.
