@@ -31,6 +31,7 @@ import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.LateRecords;
 import org.trixel.simulation.scenario.LongStrays;
 import org.trixel.simulation.scenario.LostDisks;
+import org.trixel.simulation.scenario.LostParts;
 import org.trixel.simulation.scenario.MixedSizes;
 import org.trixel.simulation.scenario.NearCopies;
 import org.trixel.simulation.scenario.Outcome;
@@ -129,6 +130,7 @@ class SimulationTest {
             Map.entry("shared", SharedEntries.class),
             Map.entry("late", LateRecords.class),
             Map.entry("bulk", BulkIngests.class),
+            Map.entry("parts", LostParts.class),
             Map.entry("timeless", TimelessSplits.class),
             Map.entry("sizes", MixedSizes.class),
             Map.entry("strays", LongStrays.class),
@@ -470,9 +472,21 @@ class SimulationTest {
                 .contains(
                         "bulk ingest ended by its id",
                         "bulk ingest ended by another write",
-                        "part that had lost its copies",
                         "batch removed by ADVANCE_PAGES",
                         "worst loss");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void partsThatHaveLostTheirCopiesAreSentAgain() {
+        assertThat(new Schedules(folder, jvm, LostParts.class).play(seeds(System.getProperty("seeds", "1-4")), 1))
+                .allSatisfy(outcome -> {
+                    assertThat(outcome.failure())
+                            .as("-Dparts -Dreplay=%d", outcome.seed())
+                            .isEmpty();
+                    assertThat(outcome.tally())
+                            .containsKeys("part that had lost its copies", "change done", "job done");
+                });
     }
 
     @Test
