@@ -12,7 +12,7 @@ The track's folders are `query` and `rpc` in `server/node`, and `testing/bench`.
 | The mix on 180 machines: small jobs' p50; p99 | 0.4; 1.7 to 2.3 s | 0.37; 2.9 | 0.2; 0.5 s | |
 | Its p99 after a node dies; after a site and two nodes do | 1.3; 5.4 s | 8.9; 24 | 1; 3 s | |
 | Its p99 in the second minute after all restart | 6 to 14 s | 6.1 | 2 s | |
-| The busiest node under 50-fold skew, over the median | 8.2 | SKEW | 1.5 | `bench skew` |
+| The busiest node under 50-fold skew, over the median | 8.2 | 3.9 | 1.5 | `bench skew` |
 | Each of 1,000 nodes, over one of 57; their p99 | 0.43 to 0.48 at 492; 2.3 to 6.6 s | 0.40 at 492, or 0.63 for equal hosts; 2.6 | 0.85; 1 s | |
 
 **Start from the last runs [on 180 machines](../measurements/long-chunks-on-180.md) and [on 492](../measurements/half-as-much.md).** No job failed in either, and no target for real machines is met.
@@ -88,7 +88,7 @@ The other choosers were read, and left. `OneSitePolicy` and `NearLimitPolicy` sa
 | 2. Free `run --json` and `compute` of the leader, which takes [records that the voters keep](quorum-reads.md#2-the-decisions). | `JobWriteBatcher`, `JobPlanner.recordOf` | No promise has an exception. |
 | 3. Time a call and a tile on a quiet machine. Then try one lasting stream between two nodes, and a scanner that outlives its call. | `ScanService`, `NodeConnection` | 0.2 and 0.1 ms, and the tests of fairness pass unchanged. |
 | 4. One read for a whole cold piece, after [direct reads](direct-reads.md). | `ReadPlan` | Near the 0.15 s that the disk needs. |
-| 5. Find why the busiest of 180 nodes still has 4.2 times the median's work, and whether lending began at all. | `HotTiles` | `bench skew` gives 1.5. |
+| 5. The busiest of 180 nodes has about 4 times the median's work, with lending or without. Find whether lending began at all. | `HotTiles` | `bench skew` gives 1.5. |
 
 ## Traps
 

@@ -48,3 +48,8 @@ The same mix ran on. In its sixth minute the machine of `a-14` vanished by itsel
 
 **No job or ingest failed, of 11,400, through the restart and all these faults.** The third site's clients went on at the other two, which then had half as much load again.
 Every job's cells were counted, the reference checked three, and none was wrong.
+
+## Skew
+
+The killed nodes were started again, and one machine stayed lost. 25 splits took the busiest node from 42 to 3.9 times the median, and the fullest from 5.0 to 2.3. All 406 answers agreed, and the reference checked seven.
+This build lends no hot tiles, so the 4.2 of the run before owed nothing to lending. The target is 1.5.
