@@ -4,9 +4,11 @@ import time
 
 import data
 from bad_requests import write_large_grid
+from faults import Faults
 from judge import DISK_NOTICED
 from lab import SetupFailed, wait_for
-from scenarios import add_node, remove_node, scenario, scenario_on
+from recorder import Clients, Recorder
+from scenarios import USUAL_SHAPE, add_node, remove_node, scenario, scenario_on
 from second_events import lose_and_return, settle
 
 FIRST_SCRUB = 60  # seconds from a node's start to the end of its first scrub, with room to spare
@@ -61,6 +63,38 @@ def vanished_and_rotten_pieces(faults, recorder, clients):
     faults.let_work(45)  # two more rounds of the scrub
     if mended and faults.whole_within(120):
         lose_and_return(faults, recorder, faults.of(faults.lab.nodes()[lost[0]]["site"]) + two)
+
+
+@scenario_on(*USUAL_SHAPE, "--disks", 3, "--racks", 3)
+def lost_piece_disks(faults: Faults, recorder: Recorder, clients: Clients) -> None:
+    """A site and two more nodes each lose two of three disks as they run. Once `status` says that all is copied again,
+    another site and two nodes are wiped. Then the lost disks are replaced by empty ones."""
+
+    def failed() -> int:
+        return sum(disk["state"] == "failed" for node in faults.status().get("nodes", []) for disk in node["disks"])
+
+    site, two = faults.site_and_two()
+    lost = [disk for name in site + two for disk in faults.draw.sample(faults.lab.folders(name)[1:], 2)]
+    faults.let_work(10)
+    faults.after_acknowledgement()
+    recorder.note(type="fault", what="take two disks from", nodes=site + two, began=recorder.now())
+    for number, disk in enumerate(lost):
+        disk.rename(faults.lab.dir / f"lost-disk-{number}")
+        disk.mkdir()
+    known = wait_for(lambda: failed() == len(lost), DISK_NOTICED, 1)
+    recorder.measure("P72", "times that `status` did not name every failed disk", int(not known), 0)
+    faults.let_work(10)
+    if faults.recover():
+        spared = [name for name in faults.lab.nodes() if name not in site + two]
+        other = faults.of(faults.lab.nodes()[faults.draw.choice(spared)]["site"])
+        faults.wipe(*other, *faults.draw.sample([name for name in spared if name not in other], 2))
+        faults.let_work(5)
+    for disk in lost:
+        (disk / "new-disk").touch()
+    faults.recover()
+    taken = wait_for(lambda: not failed(), DISK_NOTICED, 1)
+    recorder.measure("P72", "times that a new disk was not taken", int(not taken), 0)
+    faults.let_work(5)
 
 
 def _outlast(faults):

@@ -29,12 +29,17 @@ from recorder import Clients, Recorder, in_parallel
 from scenarios import SCENARIOS, USUAL_SHAPE
 
 
+def hardware(seed: int, shape: tuple) -> tuple:
+    """Four seeds in a row give each node three disks, and each site up to three racks. The next four do not."""
+    return ("--disks", 3, "--racks", min(3, shape[1])) if seed // len(LAYOUTS) % 2 and "--disks" not in shape else ()
+
+
 def play(lab, folder, options, waiting):
     """Takes scenarios from `waiting`, for as long as they can share this federation, and then audits it."""
     shape = SCENARIOS[waiting[0][0]].shape
     python_client()  # before any thread needs it
-    lab.up(*(shape or USUAL_SHAPE), "--processors", 2)
-    recorder = Recorder(lab, folder / "history.jsonl", LAYOUTS[options.seed % len(LAYOUTS)])
+    lab.up(*(shape or USUAL_SHAPE), *hardware(options.seed, shape or USUAL_SHAPE), "--processors", 2)
+    recorder = Recorder(lab, folder / "history.jsonl", LAYOUTS[options.seed % len(LAYOUTS)], options.seed)
     made = in_parallel(recorder.create, DATASETS)
     made += in_parallel(lambda name: recorder.ingest(name, list(range(DATASETS[name].units))), DATASETS)
     if any(command["exit"] != 0 for command in made):

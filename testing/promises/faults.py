@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 from lab import SetupFailed, empty, system, wait_for
 
@@ -133,11 +134,18 @@ class Faults:
         for name in names:
             self.lab.forget(self.lab.disk(name))
 
+    def _backups(self, names: tuple[str, ...]) -> list[tuple[str, Path, Path]]:
+        """Each folder of these nodes, and the place for its copy."""
+        return [
+            (name, folder, self.lab.dir / f"backup-{name}-{number}")
+            for name in names
+            for number, folder in enumerate(self.lab.folders(name))
+        ]
+
     def back_up(self, *names):
         """Copies the disks as they are at one instant. Of a volume, it takes a snapshot."""
         self.freeze(*names)
-        for name in names:
-            disk, backup = self.lab.disk(name), self.lab.dir / f"backup-{name}"
+        for name, disk, backup in self._backups(names):
             if disk in self.lab.mounts:
                 system("fsfreeze", "--freeze", disk)
                 system("cp", "--sparse=always", self._image(name), f"{backup}.img")
@@ -150,8 +158,7 @@ class Faults:
     def roll_back(self, *names, in_place=False):
         """A volume keeps all its inodes and times. `in_place`, files that still exist keep their inodes."""
         self.kill(*names, what="roll back")
-        for name in names:
-            disk, backup = self.lab.disk(name), self.lab.dir / f"backup-{name}"
+        for name, disk, backup in self._backups(names):
             if disk in self.lab.mounts:
                 self.lab.unmount(disk)
                 os.replace(f"{backup}.img", self._image(name))
@@ -167,9 +174,10 @@ class Faults:
 
     def swap_disks(self, one, other):
         self.kill(one, other, what="swap the disks of")
-        first, second, aside = self.lab.disk(one), self.lab.disk(other), self.lab.dir / "aside"
-        for source, target in [(first, aside), (second, first), (aside, second)]:
-            source.rename(target)
+        aside = self.lab.dir / "aside"
+        for first, second in zip(self.lab.folders(one), self.lab.folders(other), strict=True):
+            for source, target in [(first, aside), (second, first), (aside, second)]:
+                source.rename(target)
 
     def _image(self, name):
         return self.lab.dir / f"{name}.img"
@@ -236,7 +244,7 @@ class Faults:
         return self._failing_disks("break the disk of", [name], shut_down, mount_again)
 
     def segments(self, name):
-        return sorted((self.lab.disk(name) / "pieces" / "segments").iterdir())
+        return sorted(path for folder in self.lab.folders(name) for path in folder.glob("**/segments/*"))
 
     def read_errors(self, *names):
         """Reads of the pieces that are stored now fail with EIO. A node may stop for that. It needs `strace`."""

@@ -265,6 +265,7 @@ class Judge:
                 self.broken("P34", read, f"it succeeded, but its output is {output or 'untouched'}")
                 continue
             self.totals["answers compared"] += 1
+            self.totals["of those, before their record"] += bool(read.get("plain") and not reply["job"])
             self.totals["of those, with a stage"] += "stage" in jobs.KINDS[job["kind"]]
             values, scanned, unmatched = jobs.answer(job, self.states[reply["snapshot"]])
             wrong = wrong_entries(output["values"], values)

@@ -28,6 +28,7 @@ from lab import exit_status_of, python_client
 TIMEOUT = 60  # the commands' default
 GRACE = 120  # a command that runs this much longer than its timeout is killed, and counts as hung
 LOADED = [name for name in DATASETS if name != "p"]
+PLAIN_SHARE = 0.6  # of the runs, which go without `--json`
 BEFORE = b"an earlier result"
 OPERATORS = ("member", "split", "splitting", "compaction", "retention", "recover", "healing", "backup")
 
@@ -40,14 +41,14 @@ def in_parallel(function, items, threads=5):
 class Recorder:
     """Each command takes `via` (the nodes that its client knows), `timeout`, and `expect` (see judge.py)."""
 
-    def __init__(self, lab, path, sizes):
+    def __init__(self, lab, path, sizes, seed):
         self.lab, self.file, self.sizes = lab, path.open("w"), sizes
         self.tokens = lab.environment()
         self.operator = {"TRIXEL_OPERATOR_TOKEN": self.tokens["TRIXEL_OPERATOR_TOKEN"]}
         self.history, self.lock, self.numbers = [], threading.Lock(), itertools.count(1)
         self.zero, self.scenario = time.monotonic(), "set-up"
         self.versions, self.submitted, self.widened = [], [], False
-        self.kind = "command"
+        self.kind, self.ways = "command", random.Random(f"{seed}/ways")
         self.oldest = 0  # earlier versions have expired, and were read before that
 
     def now(self):
@@ -66,7 +67,18 @@ class Recorder:
         print(f"    {what}: {value:.6g} (limit {limit:.6g})", flush=True)
         self.note(type="measure", promise=promise, what=what, value=value, limit=limit, ended=self.now())
 
-    def _send(self, op, arguments, via=None, timeout=TIMEOUT, kill_after=None, expect=None, tokens=None, hosts=None):
+    def _send(
+        self,
+        op,
+        arguments,
+        via=None,
+        timeout=TIMEOUT,
+        kill_after=None,
+        expect=None,
+        tokens=None,
+        hosts=None,
+        plain=False,
+    ):
         nodes = self.lab.nodes()
         via = [name for name in via or nodes if name in nodes]
         env = {"TRIXEL_URL": ",".join(nodes[name]["url"] for name in via), "TRIXEL_TOKEN": self.tokens["TRIXEL_TOKEN"]}
@@ -77,7 +89,8 @@ class Recorder:
         if hosts:
             env["JDK_JAVA_OPTIONS"] = f"-Djdk.net.hosts.file={hosts}"
         began = self.now()
-        reply = self.lab.run(*arguments, "--timeout", f"{timeout}s", env=env, limit=kill_after or timeout + GRACE)
+        limit = kill_after or timeout + GRACE
+        reply = self.lab.run(*arguments, "--timeout", f"{timeout}s", env=env, limit=limit, plain=plain)
         return dict(
             type=self.kind,
             op=op,
@@ -85,6 +98,7 @@ class Recorder:
             via=via,
             timeout=timeout,
             killed=bool(kill_after),
+            plain=plain,
             expect=expect,
             began=began,
             ended=self.now(),
@@ -172,6 +186,7 @@ class Recorder:
         return record
 
     def run(self, job, snapshot=None, **how):
+        how.setdefault("plain", self.ways.random() < PLAIN_SHARE)
         return self._fetch("run", self._job_arguments(job, snapshot), how, job=job, asked=snapshot)
 
     def run_again(self, earlier, **how):

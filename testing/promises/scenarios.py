@@ -235,7 +235,7 @@ def link_bytes(faults, recorder, clients):
         recorder.measure("P42", f"{when}, bytes a second on the links with no client", rate, IDLE_BYTES)
         for kinds in (["census-a", "clear-sky", "radius", "nearest"], ["window"] * 2, ["quantile"] * 2):
             carried, seconds, counted, count = traffic(
-                lambda kinds=kinds: in_parallel(lambda k: recorder.run(jobs.job(k), via=via), kinds)
+                lambda kinds=kinds: in_parallel(lambda k: recorder.run(jobs.job(k), via=via, plain=False), kinds)
             )
             # Each job is also an entry of the catalog's log, which goes to ten voters at other sites.
             recorder.measure(
