@@ -65,3 +65,39 @@ Besides, 371 exports and fetches of cells were compared.
 - Mixed releases, a loss of power, and sites of more than five or six nodes.
 - These scenarios: `repair-frozen-sources`, `too-few-holders`, `drain-wiped-voter`, `flapping`, `rolling-restart`, `rolled-back-voters`, `ordinary-token`, `job-texts`, `results-onto-a-full-disk`, `submitted-job-fails-over`, `lost-voter-then-site`, `recover-from-one-survivor`, `recover-then-old-seats`, `recover-then-loss`, `restored-in-place`, `restored-volumes`, `restored-machines`, `lost-voter-then-restored`, `cold-backup`, `restored-without-witnesses`, `swapped-disks`, `strike-when-whole`, `drains-with-a-spare-down`, `seats-change-unseen`, `crash-while-seating`, `new-voter-crashes`, `restored-first-node`, `join-during-drain`, `read-errors-on-last-copies`, `vanished-and-rotten-pieces`, `dead-disk`, `hung-disk`, `hung-leader-disk`, `large-stages`, `lazy-result`, `parallel-fetches`, `large-export`, `zarr-over-http`, `reused-summaries`, `lane-ingests`, `lane-commits`, `placed-mask`, `split-mask`, `saved-results`, `long-ingest-loses-holders`, `long-ingest-outlives-map`, `long-ingest-cut-off`, `long-ingest-too-few-holders`, `healing-tangle`, `catalog-backup`, `restored-dataset`, `tags-and-cancellations`, `spare-takes-the-seat`, `wiped-founders`, `full-disks`.
   Of them, the long ingests, `catalog-backup` and the two with damaged pieces were adapted to tile sizes, and have not run since.
+
+## On the last commit
+
+The check ran again on the product of d498a37c6, which has format 10. **No answer was wrong, no acknowledged write was lost, and no right leaked.**
+
+Three runs in five now go without `--json`, and so may take a quorum read. About a quarter of all answers came before their job's record, and were judged like the rest.
+A command takes a second to start, so the check sees staleness only if it lasts that long, as behind a partition. The revoked users' commands still pass `--json`.
+Half of the seeds give each node three disks and each site three racks, marked * below. `lost-piece-disks` is new.
+
+Seed 14000 ran at loads of 8 to 18, with the usual JVM. The others ran six at once, at loads up to 170, with the options of the earlier runs, and so without the vector loops. All had three clients.
+
+| seed | scenarios | faults, writes, answers | verdict |
+|---|---|---|---|
+| 14000 | `timeouts` | 7, 10, 13 | None broken. |
+| 14001 | `revocations` | 7, 125, 274 | None broken. |
+| 14002 | `seats-change-unseen`, `drain-wiped-voter`, `cold-backup`, `restored-machines` | 14, 41, 90 | None broken. |
+| 14003 | `lost-voter-then-site`, `lost-voter-then-restored`, `recover-then-loss`, `too-few-holders` | 15, 57, 102 | None broken. |
+| 14004* | `frozen-leader`, `rolled-back-majority`, `tangle` | 19, 49, 93 | None broken. All 32 planted lies were caught. |
+| 14006* | `lost-piece-disks` | 2, 32, 83 | None broken. |
+| 14007* | `flapping`, `strike-when-whole`, `read-errors-on-last-copies`, `wiped-founders` | 15, 45, 89 | None broken. |
+| 14008 | `lane-ingests`, `lane-commits` | | No verdict: both ran to their end, but time ran out during the audit. |
+| 14009 | `recover-then-old-seats`, `restored-without-witnesses`, `crash-while-seating` | 8, 25, 79 | None broken. |
+| 14012* | `long-ingest-loses-holders`, `long-ingest-outlives-map` | 4, 57, 148 | None broken. The second missed its subject, since the ingest ended before the map changed. |
+| 14013* | `rolled-back-voters`, `restored-in-place`, `swapped-disks`, `vanished-and-rotten-pieces` | 11, 117, 240 | **P8 and P11**, in the last. |
+| 14013* | `vanished-and-rotten-pieces` alone, with only segments harmed, on a quieter machine | 2, 41, 67 | None broken. |
+| 14014* | `catalog-backup` | 3, 18, 39 | None broken. |
+
+- **`timeouts` passes on a quiet machine,** which supports the guess of starvation. With a timeout of 10 s, commands ended after 10.8 to 14.1 s.
+  But an ingest whose list began with ten frozen nodes took 19.5 s, where the check allows 20, and its search for a node does not seem to count as waiting.
+  [B378](../bugs/b378-bulk-ingest-outlasts-timeout.md)'s script passed beside it, after 72 s of the 75 that it allows.
+- **A rotten `origin` file keeps its disk out, with a false reason (P8, P11). This is not fixed.** On a listed disk that file lies beside the segments, so the scenario flipped its bits too, which it was not meant to.
+  All three disks of the node then failed with "its pieces belong to another federation", and stayed so. `status` told the truth about the copies, five were left, and all answers were right.
+  The scenario now harms only segments, as it does on a node without listed disks. A checksum in that file would tell rot from a foreign disk.
+
+**Not run on either commit:** `repair-frozen-sources`, `rolling-restart`, `ordinary-token`, `job-texts`, `results-onto-a-full-disk`, `submitted-job-fails-over`, `recover-from-one-survivor`, `restored-volumes`, `drains-with-a-spare-down`, `new-voter-crashes`, `restored-first-node`, `join-during-drain`, `dead-disk`, `hung-disk`, `hung-leader-disk`, `large-stages`, `lazy-result`, `parallel-fetches`, `large-export`, `zarr-over-http`, `reused-summaries`, `placed-mask`, `split-mask`, `saved-results`, `long-ingest-cut-off`, `long-ingest-too-few-holders`, `healing-tangle`, `restored-dataset`, `tags-and-cancellations`, `spare-takes-the-seat`, `full-disks`.
+Of the first 25, only five ran again. No job here is large enough for long chunks, no site for the spared leader, and no scenario loses a rack as such.

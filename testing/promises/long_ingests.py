@@ -32,7 +32,7 @@ class LongIngest:
             raise SetupFailed("the dataset was not created")
 
     def _stored(self):
-        return sum(path.stat().st_size for path in self.recorder.lab.cluster.glob("**/segments*/*"))
+        return sum(path.stat().st_size for path in self.recorder.lab.cluster.glob("**/*.segment"))
 
     def begin(self, via):
         """Returns the command's future once about a third of its six copies are stored."""
