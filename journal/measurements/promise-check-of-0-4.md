@@ -85,7 +85,7 @@ Seed 14000 ran at loads of 8 to 18, with the usual JVM. The others ran six at on
 | 14004* | `frozen-leader`, `rolled-back-majority`, `tangle` | 19, 49, 93 | None broken. All 32 planted lies were caught. |
 | 14006* | `lost-piece-disks` | 2, 32, 83 | None broken. |
 | 14007* | `flapping`, `strike-when-whole`, `read-errors-on-last-copies`, `wiped-founders` | 15, 45, 89 | None broken. |
-| 14008 | `lane-ingests`, `lane-commits` | | No verdict: both ran to their end, but time ran out during the audit. |
+| 14008 | `lane-ingests`, `lane-commits` | 16, 239, 494 | No full verdict: the audit was stopped after 104 reads, none failed, and ten versions stayed unread. Nothing else was broken, and 363 large answers were right. |
 | 14009 | `recover-then-old-seats`, `restored-without-witnesses`, `crash-while-seating` | 8, 25, 79 | None broken. |
 | 14012* | `long-ingest-loses-holders`, `long-ingest-outlives-map` | 4, 57, 148 | None broken. The second missed its subject, since the ingest ended before the map changed. |
 | 14013* | `rolled-back-voters`, `restored-in-place`, `swapped-disks`, `vanished-and-rotten-pieces` | 11, 117, 240 | **P8 and P11**, in the last. |
