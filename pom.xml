@@ -5,7 +5,7 @@
 
   <groupId>org.trixel</groupId>
   <artifactId>trixel</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A federated array store with exact answers.</description>
 

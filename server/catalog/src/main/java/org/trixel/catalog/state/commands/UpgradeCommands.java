@@ -14,7 +14,7 @@ import org.trixel.model.federation.Member;
 
 /**
  * Applies the command that raises the {@link StateFormat}. Like any entry, it is one atomic write, so a crash leaves a
- * replica wholly before it or wholly after. Every row of formats 6 to 9 is valid in format 10, so none is rewritten.
+ * replica wholly before it or wholly after. Every row of formats 6 to 10 is valid in format 11, so none is rewritten.
  *
  * <p>It takes a version, which has the same cells as the one before. A format may bring new rules for jobs, and they must
  * not change what an earlier version reads.

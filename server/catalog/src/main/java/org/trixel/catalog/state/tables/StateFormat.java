@@ -22,7 +22,7 @@ public final class StateFormat {
      * That of a new federation. It rises, once in a release, with any change to {@link CatalogTable}, to the stored
      * messages or to the rows that an entry writes.
      */
-    public static final int NEWEST = 10;
+    public static final int NEWEST = 11;
 
     /** A bootstrap record without a format has this one. */
     private static final int FIRST_RECORDED = 6;

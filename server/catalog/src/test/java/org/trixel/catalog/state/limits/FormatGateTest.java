@@ -28,14 +28,14 @@ import org.trixel.protocol.v1.FormatProto;
 class FormatGateTest {
     /** The lists never change. Command.Finalize is in them since it is the way out of their formats. */
     @ParameterizedTest
-    @ValueSource(ints = {6, 7, 8, 9})
+    @ValueSource(ints = {6, 7, 8, 9, 10})
     void whateverWasAddedToTheLogHasAMark(int format) throws IOException {
         Map<String, Set<Integer>> unmarked = new TreeMap<>();
         gather(Entry.getDescriptor(), format, unmarked);
         gather(Command.getDescriptor(), format, unmarked);
 
         assertThat(unmarked.entrySet().stream().map(Object::toString))
-                .as("the numbers without the mark of a later format, such as [(trixel.v1.since_format) = 10]")
+                .as("the numbers without the mark of a later format, such as [(trixel.v1.since_format) = 11]")
                 .containsExactlyInAnyOrderElementsOf(
                         Resources.readLines(Resources.getResource("log-format-" + format + ".txt"), UTF_8));
     }
