@@ -21,6 +21,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.StepSample;
 import org.trixel.protocol.DatasetWire;
@@ -53,7 +54,7 @@ final class DatasetClient {
         if (dataset.tileSize() != TileSize.BASE
                 && nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
                                 .getFormat()
-                        < TileSize.FIRST_FORMAT) {
+                        < Feature.LONG_TILES.since()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "Long tiles need the operator to run 'trixel upgrade finalize' first.");
         }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -50,7 +50,7 @@ public final class MembersClient {
     private void requireFormatWithRacks(String subject) {
         if (nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
                         .getFormat()
-                < MemberSettings.FIRST_FORMAT_OF_RACKS) {
+                < Feature.RACKS.since()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "%s the operator to run 'trixel upgrade finalize' first.", subject);
         }

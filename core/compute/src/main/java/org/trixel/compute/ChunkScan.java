@@ -22,6 +22,7 @@ import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Regridding;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
@@ -36,8 +37,6 @@ import org.trixel.model.work.MemoryUse;
 public final class ChunkScan {
     /** A step of a formula needs an array of values, and a condition of its own a few more. */
     private static final long BYTES_PER_STEP = 2L * Double.BYTES * ExpressionProgram.LENGTH;
-
-    private static final int FIRST_FORMAT_OF_FINISHED_GROUPS = 9;
 
     private final Job job;
     private final ScanState state;
@@ -83,7 +82,7 @@ public final class ChunkScan {
 
     /** Has it finish the groups that lie in one tile, and send no histogram twice, if the catalog has a format whose mergers all read those. */
     public ChunkScan finishingWholeGroupsAt(int format) {
-        if (format >= FIRST_FORMAT_OF_FINISHED_GROUPS) {
+        if (Feature.FINISHED_GROUPS.isIn(format)) {
             state.finishWholeGroups();
             state.shareHistograms();
         }

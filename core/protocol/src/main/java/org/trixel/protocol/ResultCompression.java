@@ -1,5 +1,6 @@
 package org.trixel.protocol;
 
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.v1.FetchRequest;
 
 /** Which of the packings of {@code result.proto} a block may have. Each allows all that the one before does. */
@@ -12,11 +13,9 @@ public enum ResultCompression {
     /** {@link FloatPlanes} for those other values. */
     PLANES;
 
-    private static final int FIRST_FORMAT_OF_PLANES = 9;
-
     /** What every node reads, once the catalog has this format. */
     public static ResultCompression betweenNodes(int format) {
-        return format >= FIRST_FORMAT_OF_PLANES ? PLANES : BASIC;
+        return Feature.FLOAT_PLANES.isIn(format) ? PLANES : BASIC;
     }
 
     public static ResultCompression readBy(FetchRequest request) {

@@ -24,6 +24,7 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.BackupPart;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -130,12 +131,12 @@ public interface Catalog extends AutoCloseable {
     void syncSince(Stopwatch moment, Duration maxAge, Duration timeout);
 
     /**
-     * The version gate: refuses ({@code BAD_ARGUMENT}) unless the federation has been raised to a format. It costs nothing
+     * The version gate: refuses ({@code BAD_ARGUMENT}) unless the federation's format has a feature. It costs nothing
      * once that is so. A write needs no such call, since the marks on its fields refuse it, though in less helpful words.
      *
-     * @param feature the subject of the refusal's sentence, such as "Adding a user"
+     * @param subject that of the refusal's sentence, such as "Adding a user"
      */
-    void requireFormat(int format, String feature, Duration timeout);
+    void requireFormat(Feature feature, String subject, Duration timeout);
 
     /** The federation's format, and the release that each member runs. */
     UpgradeStatus upgradeStatus(Duration timeout);

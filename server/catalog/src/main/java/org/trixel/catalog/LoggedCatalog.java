@@ -36,6 +36,7 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
@@ -59,7 +60,6 @@ import org.trixel.protocol.v1.UpgradeStatus;
  * implementing {@link #propose}: {@link RatisCatalog} with Raft, and the simulation and the test fixtures without.
  */
 public abstract class LoggedCatalog implements Catalog {
-    private static final int FIRST_FORMAT_WITH_QUORUM_READS = 10;
 
     private final JobWriteBatcher jobWriteBatcher;
     private final LatestBarrier barrier = new LatestBarrier();
@@ -190,7 +190,7 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     private Optional<Author> author() {
-        return Authorship.current(view()).filter(_ -> view().format() >= AuthorRights.FIRST_FORMAT);
+        return Authorship.current(view()).filter(_ -> Feature.AUTHOR_RIGHTS.isIn(view().format()));
     }
 
     private Command.Job entryOf(JobRecord job, OptionalLong snapshot, Optional<Author> author) {
@@ -204,9 +204,7 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public boolean syncByQuorum() {
-        return view().format() >= FIRST_FORMAT_WITH_QUORUM_READS
-                && hasCaughtUp()
-                && barrier.tryToPass(this::catchUpByQuorum);
+        return Feature.QUORUM_READS.isIn(view().format()) && hasCaughtUp() && barrier.tryToPass(this::catchUpByQuorum);
     }
 
     @Override
@@ -238,7 +236,11 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     @Override
-    public void requireFormat(int format, String feature, Duration timeout) {
+    public void requireFormat(Feature feature, String subject, Duration timeout) {
+        requireFormat(feature.since(), subject, timeout);
+    }
+
+    private void requireFormat(int format, String feature, Duration timeout) {
         if (view().format() < format) {
             sync(timeout);
             StateFormat.require(format, view().format(), feature);

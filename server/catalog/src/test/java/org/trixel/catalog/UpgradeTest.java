@@ -23,6 +23,7 @@ import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.security.TlsContexts;
 
@@ -52,13 +53,13 @@ class UpgradeTest {
             } finally {
                 older.shutdownNow().awaitTermination();
             }
-            assertThatThrownBy(() -> catalog.requireFormat(StateFormat.NEWEST, "Flying", TIMEOUT))
+            assertThatThrownBy(() -> catalog.requireFormat(Feature.RACKS, "Flying", TIMEOUT))
                     .hasMessageContainingAll("Flying needs", "trixel upgrade finalize");
 
             nodes.start("c1");
             nodes.awaitReady(nodes.names());
             assertThat(catalog.finalizeUpgrade(TIMEOUT).getFormat()).isEqualTo(StateFormat.NEWEST);
-            nodes.catalog("b1").requireFormat(StateFormat.NEWEST, "Flying", TIMEOUT);
+            nodes.catalog("b1").requireFormat(Feature.RACKS, "Flying", TIMEOUT);
             String late = catalog.view().snapshotId(nodes.ingest("a1", 1));
 
             nodes.stop("c1");

@@ -26,6 +26,7 @@ import org.trixel.cluster.link.LinkTraffic;
 import org.trixel.cluster.process.Await;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.node.NodeConfig;
@@ -234,9 +235,7 @@ public final class LocalCluster {
             client.datasets();
             if (!memberSettings.rack().isEmpty()) {
                 StateFormat.require(
-                        MemberSettings.FIRST_FORMAT_OF_RACKS,
-                        client.upgrade().status().getFormat(),
-                        "A rack");
+                        Feature.RACKS.since(), client.upgrade().status().getFormat(), "A rack");
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.trixel.job.text;
 
+import org.trixel.model.federation.Feature;
+
 /**
  * The catalog's formats that bear on a job. A snapshot keeps the rules under which it was made, so that it has one
  * answer, whichever release a node runs.
@@ -13,7 +15,7 @@ public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered
 
     /** Whether a snapshot of this format takes every step as stamped, and gives a centre at 90 N to the side north of it. */
     public static boolean hasEarlierRules(int format) {
-        return format < 7;
+        return !Feature.RULES_OF_STAMPS.isIn(format);
     }
 
     public boolean hasEarlierRules() {
@@ -22,12 +24,12 @@ public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered
 
     /** Whether bilinear regridding counts a zonal mean's cells twice, some instants move with the means beside them, and a hole outside its polygon adds to it. */
     public boolean isBeforeFormat8() {
-        return ofSnapshot < 8;
+        return !Feature.RULES_OF_HOLES.isIn(ofSnapshot);
     }
 
     /** Whether the snapshot keeps the rules of release 0.3.0 or earlier, which docs/operations/upgrades.md lists. */
     public boolean isBeforeFormat9() {
-        return ofSnapshot < 9;
+        return !Feature.RULES_OF_LABELS.isIn(ofSnapshot);
     }
 
     /** Refuses what only a snapshot with the rules of format 9 can answer. */
@@ -40,10 +42,10 @@ public record JobFormats(int ofSnapshot, int ofPartials, boolean isGrandfathered
     }
 
     public boolean mayCutSpaceFirst() {
-        return ofPartials >= 7;
+        return Feature.NEWER_PARTIALS.isIn(ofPartials);
     }
 
     public boolean partialsNameRegions() {
-        return ofPartials >= 7;
+        return Feature.NEWER_PARTIALS.isIn(ofPartials);
     }
 }

@@ -14,9 +14,6 @@ public enum TileSize {
     /** By default, level 0 by 1,024 days. */
     LONGEST(2, 256);
 
-    /** Before this format of the catalog, every dataset has base tiles. */
-    public static final int FIRST_FORMAT = 9;
-
     private final int levelsAboveBase;
     private final int baseBuckets;
 

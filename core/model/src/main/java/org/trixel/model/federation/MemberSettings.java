@@ -14,7 +14,6 @@ import org.trixel.model.error.TrixelException;
  */
 public record MemberSettings(double weight, boolean draining, boolean absent, String rack) {
     public static final MemberSettings DEFAULT = new MemberSettings(1, false);
-    public static final int FIRST_FORMAT_OF_RACKS = 10;
 
     private static final double MIN_WEIGHT = 0.01;
     private static final double MAX_WEIGHT = 100;

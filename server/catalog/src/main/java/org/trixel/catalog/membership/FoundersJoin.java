@@ -14,6 +14,7 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 
@@ -22,8 +23,6 @@ import org.trixel.model.federation.MemberSettings;
  * takes a leader. So the founding entry itself carries the join of the node that coordinates the recovery.
  */
 record FoundersJoin(CatalogNodeContext node, CatalogPeerClient peers) {
-    /** A release that cannot run this format would derive the founding entry without the join. */
-    private static final int FIRST_FORMAT = 8;
 
     /** Checks all for which the join could be refused, since its entry gives the seat in any case. */
     Proposal propose(List<Member> survivors) throws InterruptedException {
@@ -35,7 +34,7 @@ record FoundersJoin(CatalogNodeContext node, CatalogPeerClient peers) {
                             .formatted(node.self(), e.getMessage()))
                     .causedBy(e);
         }
-        MemberSettings settings = node.replica().view().format() < MemberSettings.FIRST_FORMAT_OF_RACKS
+        MemberSettings settings = !Feature.RACKS.isIn(node.replica().view().format())
                 ? node.seedMembers().settings().withRack("")
                 : node.seedMembers().settings();
         Command.Builder join = Command.newBuilder();
@@ -57,7 +56,7 @@ record FoundersJoin(CatalogNodeContext node, CatalogPeerClient peers) {
             if (answer == null) {
                 throw RecoveryCoordinator.unfinished("a node has stopped answering");
             }
-            if (answer.getNewestFormat() < FIRST_FORMAT) {
+            if (!Feature.FOUNDERS_JOIN.isIn(answer.getNewestFormat())) {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT,
                         "Node %s runs an earlier release, which cannot recover a catalog whose members are all gone. Upgrade it, and repeat this.",

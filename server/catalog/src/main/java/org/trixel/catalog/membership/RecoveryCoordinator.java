@@ -30,6 +30,7 @@ import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
@@ -55,7 +56,6 @@ import org.trixel.protocol.v1.RecoverRequest;
  * before the new group commits, so an interrupted recovery can be repeated. Thread-safe.
  */
 public final class RecoveryCoordinator {
-    private static final int FORMAT_WITH_HISTORY = 8;
 
     /** Long enough for an election, if one is possible. */
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
@@ -172,7 +172,7 @@ public final class RecoveryCoordinator {
         Map<Member, VoterSeat> survivors = Maps.transformValues(
                 Maps.filterValues(fenced, Standing::hasBootstrap), answer -> VoterSeat.parse(answer.getNewSeat()));
         Recovery.Builder recovery = Recovery.newBuilder();
-        if (node.replica().view().format() >= FORMAT_WITH_HISTORY) {
+        if (Feature.RECOVERY_WITH_HISTORY.isIn(node.replica().view().format())) {
             recovery.setKnownHistory(node.replica().historyOfNewestVersion());
         }
         if (survivors.containsKey(node.self()) && members.members().stream().noneMatch(survivors::containsKey)) {

@@ -29,6 +29,7 @@ import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.Testimony;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
@@ -40,7 +41,6 @@ import org.trixel.protocol.security.Revocations;
  * each part. Thread-safe.
  */
 public final class CatalogNodeContext {
-    private static final int FORMAT_WITH_PREDECESSORS = 8;
 
     private static final int MAX_UNKNOWN_CALLERS = 16;
 
@@ -181,9 +181,10 @@ public final class CatalogNodeContext {
     /** The members on this node's host whose removal is signed, as after a recovery from a backup. None before format 8. */
     public List<String> removedPredecessors() {
         return federation().members().stream()
-                .filter(member -> replica().view().format() >= FORMAT_WITH_PREDECESSORS
-                        && member.host().equals(self.host())
-                        && isRemoved(member))
+                .filter(member ->
+                        Feature.REMOVED_PREDECESSORS.isIn(replica().view().format())
+                                && member.host().equals(self.host())
+                                && isRemoved(member))
                 .map(Member::name)
                 .toList();
     }
@@ -314,7 +315,7 @@ public final class CatalogNodeContext {
 
     /** See {@link ProposalQueue#submit}. */
     CompletableFuture<ProposeReply> propose(Proposal proposal) {
-        return replica.view().format() >= SharedConfirmations.FIRST_FORMAT
+        return Feature.SHARED_CONFIRMATIONS.isIn(replica.view().format())
                 ? proposals.submitToShare(proposal, replica.view().federation())
                 : proposals.submit(proposal);
     }

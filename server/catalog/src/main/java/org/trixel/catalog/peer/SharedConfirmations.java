@@ -22,8 +22,6 @@ import org.trixel.catalog.v1.Proposal;
  * journal/decisions/shared-confirmations.md.
  */
 public final class SharedConfirmations {
-    /** The first in which an entry can name other proposals. */
-    static final int FIRST_FORMAT = 7;
 
     /** With {@link #MAX_BYTES}, it keeps a shared entry within the smallest cost class. */
     static final int MAX_PROPOSALS = 128;

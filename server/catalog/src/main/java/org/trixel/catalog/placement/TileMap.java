@@ -37,9 +37,6 @@ import org.trixel.model.tile.Tilings;
 public final class TileMap {
     public static final int SLOTS = 4096;
 
-    /** From this format on, slots move until there are {@link #wholeSites}, however many sites there are. */
-    public static final int FIRST_FORMAT_OF_WHOLE_SITES = 8;
-
     private final Federation federation;
     private final long index;
     private final List<List<Member>> holdersBySlot;

@@ -3,13 +3,13 @@ package org.trixel.catalog.placement;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.federation.Feature;
 
 /**
  * Decides which batches have their timeless tiles <i>placed</i>: kept by the holders of their slots, as any other tile is.
  * The timeless tiles of other batches lie on every node, which spares joins a call within the site, but does not scale.
  */
 public final class TimelessPlacement {
-    private static final int FIRST_FORMAT = 7;
 
     /** About 85 years of months. */
     private static final int LONG_STEPS_EXPECTED = 1024;
@@ -18,7 +18,7 @@ public final class TimelessPlacement {
 
     /** Whether a federation of this format may place and split timeless tiles. */
     public static boolean isIn(int format) {
-        return format >= FIRST_FORMAT;
+        return Feature.PLACED_TIMELESS_TILES.isIn(format);
     }
 
     /**

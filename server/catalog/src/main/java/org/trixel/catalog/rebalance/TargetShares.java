@@ -15,6 +15,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.trixel.catalog.placement.Racks;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
@@ -55,7 +56,7 @@ final class TargetShares {
             siteShares.putAll(divide(copiesOfASlot, siteWeights, this::fewestAt, this::copiesAt));
         }
         isFilling = sites().stream().anyMatch(site -> holdings.depth(site) < fewestAt(site));
-        awaitsFinalize = format < TileMap.FIRST_FORMAT_OF_WHOLE_SITES
+        awaitsFinalize = !Feature.WHOLE_SITES.isIn(format)
                 && sites().size() > SITES_THAT_ADD_COPIES
                 && (isFilling || copiesOfASlot > SITES_THAT_ADD_COPIES);
         if (isFilling && !awaitsFinalize) {

@@ -9,6 +9,7 @@ import org.trixel.catalog.state.tables.RightsTable;
 import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.v1.AuditEvent;
 import org.trixel.protocol.v1.RightsChange;
 import org.trixel.protocol.v1.UserChange;
@@ -64,7 +65,7 @@ public final class AccessRegistry {
 
     /** Enters in the audit a change that no command of its author has made, such as a recovery. Once for each id. */
     public void note(String request, Duration timeout) {
-        if (view.format() >= UserTable.FIRST_FORMAT) {
+        if (Feature.USERS.isIn(view.format())) {
             log.write(Command.newBuilder().setNote(request).build(), timeout);
         }
     }

@@ -3,11 +3,10 @@ package org.trixel.catalog.state;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.trixel.catalog.state.limits.FormatGate;
-import org.trixel.catalog.state.tables.AuthorRights;
-import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.federation.Feature;
 
 /**
  * Says on whose behalf the present thread writes to the catalog. Each command that it writes meanwhile bears that author,
@@ -40,7 +39,7 @@ public final class Authorship {
     /** This thread's author, as the federation's format has it. */
     public static Optional<Author> current(CatalogView view) {
         return AUTHOR.orElse(Optional.empty())
-                .filter(_ -> view.format() >= UserTable.FIRST_FORMAT)
+                .filter(_ -> Feature.USERS.isIn(view.format()))
                 .map(author -> FormatGate.cutTo(
                         view.format(),
                         author.toBuilder().setSeenIndex(view.index()).build()));
@@ -48,7 +47,7 @@ public final class Authorship {
 
     /** The command as it is to be proposed. */
     public static Command signed(Command command, CatalogView view) {
-        if (isIncidental(command) || (command.hasFinishWidening() && view.format() < AuthorRights.FIRST_FORMAT)) {
+        if (isIncidental(command) || (command.hasFinishWidening() && !Feature.AUTHOR_RIGHTS.isIn(view.format()))) {
             return command;
         }
         return current(view)

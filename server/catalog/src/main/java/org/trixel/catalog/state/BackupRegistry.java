@@ -9,6 +9,7 @@ import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.IngestState;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
@@ -59,7 +60,7 @@ public final class BackupRegistry {
 
     /** False while a node may run an earlier release. */
     public boolean canAllTakeHeldPieces() {
-        return view.format() >= BackupHolds.FOLLOWING_FORMAT;
+        return Feature.FOLLOWING_HOLDS.isIn(view.format());
     }
 
     public boolean mayHoldPieces() {

@@ -32,6 +32,7 @@ import org.trixel.catalog.view.IngestState;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
@@ -61,7 +62,7 @@ public final class BulkIngestRegistry {
     }
 
     public boolean areSupported() {
-        return view.format() >= BulkIngestTable.FIRST_FORMAT;
+        return Feature.BULK_INGESTS.isIn(view.format());
     }
 
     /** The ingests that have pages, be they open or ended. */

@@ -9,6 +9,7 @@ import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
+import org.trixel.model.federation.Feature;
 
 /**
  * A hash chain through the log's entries. A replica's <i>history</i> is the hash of all the entries that it has applied,
@@ -19,7 +20,6 @@ import org.trixel.catalog.v1.Proposal;
  * than its leader did stops as soon as an entry shows the leader's history.
  */
 final class HistoryChain {
-    private static final int FIRST_FORMAT_WITH_EFFECTS = 7;
 
     private final KeyValueStore store;
     private final RecentEntries recent;
@@ -32,7 +32,7 @@ final class HistoryChain {
     /** The history after an entry that leads to this head, and writes these rows. */
     static long next(long history, Entry entry, Head after, PendingWrites rows) {
         long withEntry = next(history, entry);
-        if (after.getFormat() < FIRST_FORMAT_WITH_EFFECTS) {
+        if (!Feature.HISTORY_OF_EFFECTS.isIn(after.getFormat())) {
             return withEntry;
         }
         // A sum, so that the order in which a release writes the rows is no part of the format.

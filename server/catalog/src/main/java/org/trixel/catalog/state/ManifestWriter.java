@@ -11,11 +11,11 @@ import org.trixel.catalog.state.commands.ReceiptCheck;
 import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.state.queries.StateView;
-import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
@@ -41,7 +41,7 @@ public final class ManifestWriter {
     /** @param propose writes an entry with the manifest, in either form, and returns its value */
     public long write(IngestManifest manifest, ToLongFunction<IngestManifest> propose) {
         Optional<IngestManifest> checked =
-                view.format() >= BulkIngestTable.FIRST_FORMAT ? withVerdict(manifest) : Optional.empty();
+                Feature.CHECKED_RECEIPTS.isIn(view.format()) ? withVerdict(manifest) : Optional.empty();
         try {
             return propose.applyAsLong(checked.orElse(manifest));
         } catch (TrixelException e) {

@@ -6,7 +6,6 @@ import java.util.UUID;
 import org.trixel.catalog.state.commands.JobCommands;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.BackupHolds;
-import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.TagTable;
@@ -14,6 +13,7 @@ import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
@@ -92,7 +92,7 @@ public final class RetentionRegistry {
     /** @param purge whether it is not to be kept for {@link #restore}, as none is in an earlier format */
     public long drop(UUID request, String name, long seenVersion, boolean purge, Duration timeout) {
         Command.Drop.Builder drop = Command.Drop.newBuilder()
-                .setPurge(purge && view.format() >= DropTable.FIRST_FORMAT_THAT_RESTORES)
+                .setPurge(purge && Feature.RESTORABLE_DROPS.isIn(view.format()))
                 .setRequest(request.toString())
                 .setName(name)
                 .setSeenVersion(seenVersion);

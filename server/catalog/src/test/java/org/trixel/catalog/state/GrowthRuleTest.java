@@ -8,8 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.Samples;
-import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.v1.IngestManifest;
 
@@ -20,7 +20,7 @@ class GrowthRuleTest {
 
     @Test
     void aCommitNeedsACopyAtAnotherSite() {
-        try (TestLog log = new TestLog(folder, Samples.federation(1), MemberRegistry.FORMAT_WITH_EARLY_RULE)) {
+        try (TestLog log = new TestLog(folder, Samples.federation(1), Feature.EARLY_COPY_RULE.since())) {
             IngestManifest.Builder atOneSite = Samples.steps(log.view, 0);
             grow(log);
             Samples.assertRefused(ErrorCode.STALE_INGEST, () -> log.commit(atOneSite));
@@ -31,7 +31,7 @@ class GrowthRuleTest {
 
     @Test
     void theEarlierFormatLeavesThatToTheNodes() {
-        try (TestLog log = new TestLog(folder, Samples.federation(1), MemberRegistry.FORMAT_WITH_EARLY_RULE - 1)) {
+        try (TestLog log = new TestLog(folder, Samples.federation(1), Feature.EARLY_COPY_RULE.since() - 1)) {
             IngestManifest.Builder atOneSite = Samples.steps(log.view, 0);
             grow(log);
             assertThat(log.commit(atOneSite)).isPositive();

@@ -17,6 +17,7 @@ import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.TileSize;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.StepSample;
 import org.trixel.model.tile.TileSizeRule;
@@ -132,13 +133,14 @@ public final class AdminServices {
         Dataset checked = InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get));
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         if (dataset.schema().isNoleap()) {
-            catalog.requireFormat(9, "A dataset in the noleap calendar", timeout);
+            catalog.requireFormat(Feature.LONG_TILES, "A dataset in the noleap calendar", timeout);
         }
         if (dataset.schema().geometry() instanceof RectilinearGrid grid && grid.hasBounds()) {
-            catalog.requireFormat(9, "A grid whose bounds do not lie midway between its centres", timeout);
+            catalog.requireFormat(
+                    Feature.LONG_TILES, "A grid whose bounds do not lie midway between its centres", timeout);
         }
         if (dataset.tileSize() != TileSize.BASE) {
-            catalog.requireFormat(TileSize.FIRST_FORMAT, "A dataset with long tiles", timeout);
+            catalog.requireFormat(Feature.LONG_TILES, "A dataset with long tiles", timeout);
         }
         witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();
@@ -152,7 +154,7 @@ public final class AdminServices {
                 request.getStepSample().getIntervalMillis(),
                 request.getStepSample().getSpanMillis());
         return dataset.with(
-                catalog.view().format() < TileSize.FIRST_FORMAT
+                !Feature.LONG_TILES.isIn(catalog.view().format())
                         ? TileSize.BASE
                         : TileSizeRule.choose(
                                 dataset, sample, catalog.view().federation().tilings()));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
+import org.trixel.model.federation.Feature;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.RequestChecks;
@@ -32,7 +33,7 @@ record BackupService(Catalog catalog, Witnesses witnesses) {
     private void backUp(Principal caller, BackupRequest request, Consumer<BackupPart> parts) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         UUID id = UUID.randomUUID();
-        catalog.requireFormat(7, "A backup", timeout);
+        catalog.requireFormat(Feature.BACKUPS, "A backup", timeout);
         catalog.backups().noteBegun(id, timeout);
         catalog.export(part -> {
             if (part.getFile().isEmpty()) {

@@ -7,11 +7,11 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.Authorship;
-import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.v1.Author;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.user.UserNames;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.rpc.DuplexStream;
@@ -101,7 +101,7 @@ record RecoveryService(Catalog catalog, LossSurvey losses) {
     }
 
     private boolean knowsAuthority() {
-        return catalog.view().format() >= AuthorRights.FIRST_FORMAT;
+        return Feature.AUTHOR_RIGHTS.isIn(catalog.view().format());
     }
 
     private static Author author(String user, String action, String target) {

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.UUID;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.RetentionRegistry;
-import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.Witnesses;
@@ -38,7 +38,7 @@ record RetentionService(Catalog catalog, Witnesses witnesses) {
     private Committed drop(DropRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         if (!request.getPurge()) {
-            catalog.requireFormat(DropTable.FIRST_FORMAT_THAT_RESTORES, "A drop without --purge", timeout);
+            catalog.requireFormat(Feature.RESTORABLE_DROPS, "A drop without --purge", timeout);
         }
         long version = witnesses.confirm(
                 timeout,

@@ -5,7 +5,7 @@ import static org.trixel.node.auth.AccessRole.OPERATOR;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.UserTable;
+import org.trixel.model.federation.Feature;
 import org.trixel.node.rpc.RequestChecks;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.Witnesses;
@@ -27,7 +27,7 @@ record UpgradeService(Catalog catalog, Witnesses witnesses) {
     }
 
     private UpgradeStatus finalizeUpgrade(UpgradeRequest request) {
-        boolean hadAudit = catalog.view().format() >= UserTable.FIRST_FORMAT;
+        boolean hadAudit = Feature.USERS.isIn(catalog.view().format());
         UpgradeStatus status = catalog.finalizeUpgrade(timeoutOf(request));
         if (!hadAudit) {
             catalog.access().note("finalize", timeoutOf(request));

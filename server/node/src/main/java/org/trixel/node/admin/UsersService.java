@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.UserTable;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.user.UserNames;
 import org.trixel.node.rpc.RequestChecks;
 import org.trixel.node.rpc.RpcRoutes;
@@ -50,7 +50,7 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
 
     private UserReply changeUser(UserRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        catalog.requireFormat(UserTable.FIRST_FORMAT, "Adding or changing a user", timeout);
+        catalog.requireFormat(Feature.USERS, "Adding or changing a user", timeout);
         long addedAt = witnesses.confirm(timeout, () -> catalog.access().change(request.getChange(), timeout));
         return UserReply.newBuilder().setAddedAt(addedAt).build();
     }
@@ -58,7 +58,7 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
     /** The catalog sees to it that the caller owns the dataset. */
     private RightsReply changeRights(RightsRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        catalog.requireFormat(UserTable.FIRST_FORMAT, "Changing the rights to a dataset", timeout);
+        catalog.requireFormat(Feature.USERS, "Changing the rights to a dataset", timeout);
         witnesses.confirmDone(timeout, () -> catalog.access().change(request.getChange(), timeout));
         // A node asks the catalog before it delivers what it knows to be restricted, so only a new restriction must
         // reach it.

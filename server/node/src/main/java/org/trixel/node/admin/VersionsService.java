@@ -5,8 +5,8 @@ import static org.trixel.node.auth.AccessRole.OPERATOR;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.federation.Feature;
 import org.trixel.node.rpc.RequestChecks;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.Witnesses;
@@ -42,7 +42,7 @@ record VersionsService(Catalog catalog, Witnesses witnesses) {
 
     private VersionTag changeTag(TagRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        catalog.requireFormat(UserTable.FIRST_FORMAT, "A tag", timeout);
+        catalog.requireFormat(Feature.TAGS, "A tag", timeout);
         Command.ChangeTag.Builder change = Command.ChangeTag.newBuilder()
                 .setRequest(request.getId())
                 .setSeenIndex(request.getSeenIndex())

@@ -3,11 +3,11 @@ package org.trixel.node.auth;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.v1.UserRecord;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.user.UserNames;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -63,7 +63,7 @@ public final class Authenticator {
 
     /** What a job's signed address says of its token. Nothing, if that will do while the node may go back to a release that cannot read it. */
     public OptionalLong tokenToSign(Principal.Client client, JobId job) {
-        return catalog.view().format() < AuthorRights.FIRST_FORMAT
+        return !Feature.TOKENS_IN_ADDRESSES.isIn(catalog.view().format())
                         && onlyTokenSince(job, client.user()) == client.tokenIndex()
                 ? OptionalLong.empty()
                 : OptionalLong.of(client.tokenIndex());

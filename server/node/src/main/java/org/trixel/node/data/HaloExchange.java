@@ -29,6 +29,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
@@ -72,8 +73,6 @@ public final class HaloExchange {
     private static final int MAX_SOURCES_AT_ONCE = 2048;
 
     private static final int MAX_OVERSIZED_KEPT = 4096;
-    /** An earlier node would store the empty answer that stands for an uncut piece. */
-    private static final int FIRST_FORMAT_OF_UNCUT_MARKS = 7;
 
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
@@ -390,7 +389,7 @@ public final class HaloExchange {
                                     tiling)
                             .orElse(new byte[0]));
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.LIMIT_EXCEEDED || (!isForJob && catalog.format() < FIRST_FORMAT_OF_UNCUT_MARKS)) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED || (!isForJob && !Feature.UNCUT_MARKS.isIn(catalog.format()))) {
                 throw e;
             }
             Optional<byte[]> stored = pieces.readCharged(item.source());

@@ -28,9 +28,9 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.disk.PieceStore;
-import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
@@ -131,7 +131,7 @@ public final class SitePieces {
         List<Wanted> unknown = wanted.stream()
                 .filter(each -> copies.getIfPresent(each.key()) == null)
                 .toList();
-        if (unknown.size() < 2 || catalog.format() < TileSize.FIRST_FORMAT) {
+        if (unknown.size() < 2 || !Feature.PREFETCHED_PIECES.isIn(catalog.format())) {
             return;
         }
         ListMultimap<Member, PieceKey> bySource =

@@ -12,6 +12,7 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.auth.Principal;
@@ -39,7 +40,6 @@ record CellReadService(
         ExcerptExchange exchange,
         ExcerptRounds rounds,
         ExportMemory memory) {
-    private static final int FIRST_FORMAT = 9;
 
     void route(RpcRoutes routes) {
         routes.stream(ClientsGrpc.getReadCellsMethod(), AccessRole.CLIENT, this::readCells)
@@ -56,7 +56,7 @@ record CellReadService(
     }
 
     private Export begin(Principal caller, ExportListRequest request, int generation) {
-        catalog.requireFormat(FIRST_FORMAT, "Reading cells", Duration.ofMillis(request.getTimeoutMillis()));
+        catalog.requireFormat(Feature.CELL_READS, "Reading cells", Duration.ofMillis(request.getTimeoutMillis()));
         Export export = admission.begin(caller, request);
         if (export.plan().dataset().generation() != generation) {
             throw new TrixelException(

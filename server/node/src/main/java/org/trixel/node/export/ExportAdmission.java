@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
@@ -26,7 +26,6 @@ import org.trixel.protocol.v1.JobRecord;
 
 /** Begins and resumes exports: fixes and keeps their snapshots, and checks rights and limits. Thread-safe. */
 final class ExportAdmission {
-    private static final int FIRST_FORMAT = 7;
 
     /** An export is recorded as a job with this text, so that its snapshot is kept in the same way. */
     private static final String RECORD_TEXT = "export";
@@ -87,7 +86,7 @@ final class ExportAdmission {
     }
 
     private JobRecord confirm(Principal caller, ExportListRequest request, Duration timeout) {
-        catalog.requireFormat(FIRST_FORMAT, "An export", timeout);
+        catalog.requireFormat(Feature.EXPORTS, "An export", timeout);
         // The name may have passed to a new dataset, or a right may have been granted, through another node.
         catalog.sync(timeout);
         Dataset dataset = datasets.require(request.getDataset(), timeout);
@@ -101,7 +100,7 @@ final class ExportAdmission {
                 .setText(RECORD_TEXT)
                 .setHome(network.self().name())
                 .setUser(caller.user())
-                .setHasFormat7(catalog.view().format() >= UserTable.FIRST_FORMAT)
+                .setHasFormat7(Feature.NEWER_PARTIALS.isIn(catalog.view().format()))
                 .addDatasets(dataset.id().toString())
                 .build();
         return catalog.confirm(record, snapshot, timeout);

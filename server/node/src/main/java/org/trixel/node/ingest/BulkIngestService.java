@@ -10,13 +10,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.ingest.IngestLease;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Permissions;
@@ -109,7 +109,7 @@ final class BulkIngestService {
         if (request.getPartsCount() == 0) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Name the 'parts' to commit.");
         }
-        catalog.requireFormat(BulkIngestTable.FIRST_FORMAT, "A bulk ingest", timeout);
+        catalog.requireFormat(Feature.BULK_INGESTS, "A bulk ingest", timeout);
         UUID ingest = idOf(request.getBulkIngest());
         try (var _ = new IngestLease(catalog.ingests()::renew, catalog.ingests()::abort, ingest, renewalPeriod)) {
             Optional<ChosenParts> parts = find(request, timeout);

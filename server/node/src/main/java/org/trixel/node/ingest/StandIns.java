@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.rpc.PeerNetwork;
@@ -31,7 +32,6 @@ import org.trixel.protocol.v1.StandInRequest;
  * An instance serves one acknowledgement.
  */
 final class StandIns {
-    private static final int FIRST_FORMAT = 8;
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -46,7 +46,7 @@ final class StandIns {
 
     /** Does what it can. Only a new count shows whether that was enough. */
     void makeUp(List<CopyCount.Shortfall> shortfalls) {
-        if (catalog.format() < FIRST_FORMAT) {
+        if (!Feature.STAND_INS.isIn(catalog.format())) {
             return;
         }
         Set<Member> able = ableNodes();

@@ -10,7 +10,6 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.CommandLimits;
-import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.ingest.IngestLease;
 import org.trixel.ingest.IngestPipeline;
@@ -21,6 +20,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.user.UserNames;
 import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
@@ -199,7 +199,7 @@ final class StreamingIngestService {
     /** While it runs, a part keeps its whole ingest alive. */
     private IngestReply.Stored storePart(
             IngestRequest.Start start, DuplexStream<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
-        catalog.requireFormat(BulkIngestTable.FIRST_FORMAT, "A bulk ingest", calls.maxWait());
+        catalog.requireFormat(Feature.BULK_INGESTS, "A bulk ingest", calls.maxWait());
         UUID ingest = BulkIngestService.idOf(start.getBulkIngest());
         if (!(catalog.ingests().stateOf(ingest) instanceof IngestState.Open)) {
             throw new TrixelException(

@@ -20,7 +20,6 @@ import org.trixel.protocol.v1.PeersGrpc;
  * Thread-safe.
  */
 final class Allowance {
-    static final int FIRST_FORMAT = 9;
 
     private static final Duration STALL_LIMIT = Duration.ofSeconds(20);
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.DelayTimer;
@@ -458,7 +459,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     /** A node of an earlier release would refuse the news, and be suspect for that. */
     private void shareDoubt(Member member) {
-        if (isAtThisSite(member) && format() >= HealthNews.FIRST_FORMAT) {
+        if (isAtThisSite(member) && Feature.HEALTH_NEWS.isIn(format())) {
             news.doubt(member);
         }
     }

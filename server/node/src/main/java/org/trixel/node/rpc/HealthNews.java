@@ -31,7 +31,6 @@ import org.trixel.protocol.v1.SilenceReport;
  * its own ping has been answered or has failed. All else a node says of itself. Thread-safe.
  */
 final class HealthNews {
-    static final int FIRST_FORMAT = 9;
 
     private static final Logger LOG = LoggerFactory.getLogger(HealthNews.class);
 

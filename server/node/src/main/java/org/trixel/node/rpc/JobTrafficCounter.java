@@ -19,6 +19,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.v1.JobFrame;
@@ -139,7 +140,7 @@ public final class JobTrafficCounter {
     /** Within the site, the callee begins with no {@link Allowance}. */
     private <Q extends MessageLite> void attempt(
             Member to, MethodDescriptor<Q, JobFrame> method, LongFunction<Q> numbered, Consumer<JobFrame> replies) {
-        if (!network.isAtThisSite(to) || network.format() < Allowance.FIRST_FORMAT) {
+        if (!network.isAtThisSite(to) || !Feature.ALLOWANCES.isIn(network.format())) {
             allowance.obtain();
             call(to, method, numbered.apply(0), () -> true, replies);
             return;

@@ -2,6 +2,7 @@ package org.trixel.node.rpc;
 
 import java.util.List;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 
 /**
@@ -11,7 +12,6 @@ import org.trixel.model.federation.Member;
 public final class SparedVoters {
     private static final int NODES_A_VOTER = 4;
     private static final int NODES_A_VOTER_FOR_LARGE_SCANS = 20;
-    private static final int FIRST_FORMAT_THAT_SPARES_THE_LEADER = 10;
 
     private SparedVoters() {}
 
@@ -27,7 +27,7 @@ public final class SparedVoters {
 
     /** Whether the leader should ask to be last in every role, if it is there. Not if it is over a twentieth of the site. */
     public static boolean sparesLeaderAt(String site, CatalogView catalog) {
-        return catalog.format() >= FIRST_FORMAT_THAT_SPARES_THE_LEADER
+        return Feature.SPARED_LEADER.isIn(catalog.format())
                 && catalog.federation().membersAt(site).size() >= NODES_A_VOTER_FOR_LARGE_SCANS;
     }
 

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
-import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 
 /** Discards a dataset as it is closed, if no save into it has been committed by then. */
 final class FirstSaveGuard implements AutoCloseable {
@@ -32,7 +32,7 @@ final class FirstSaveGuard implements AutoCloseable {
         boolean wasInterrupted = Thread.interrupted();
         try {
             if (dataset != null
-                    && catalog.view().format() >= SaveTable.FIRST_FORMAT_ALL_OR_NOTHING
+                    && Feature.ATOMIC_SAVES.isIn(catalog.view().format())
                     && catalog.saves().isUnsaved(dataset)) {
                 catalog.discardUnsaved(dataset, WAIT);
             }

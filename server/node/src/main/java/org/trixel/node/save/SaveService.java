@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
-import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.SavedDataset;
 import org.trixel.catalog.view.CatalogView;
@@ -16,6 +15,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.node.auth.AccessRole;
@@ -52,7 +52,6 @@ public record SaveService(
         BiConsumer<JobRecord, Runnable> asPartOfJob,
         IngestServices ingests,
         ScratchSpace scratch) {
-    private static final int FIRST_FORMAT = 7;
 
     /** The catalog keeps each save's text. */
     private static final int MAX_TEXT_CHARACTERS = 1 << 18;
@@ -81,7 +80,7 @@ public record SaveService(
 
     private void save(Principal caller, SaveRequest request, RpcRoutes routes, Consumer<ResultFrame> replies) {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
-        catalog.requireFormat(FIRST_FORMAT, "Saving a result", wait);
+        catalog.requireFormat(Feature.SAVES, "Saving a result", wait);
         // The name may have been dropped or saved under, and rights changed, through other nodes.
         catalog.sync(wait);
         try {
@@ -150,7 +149,7 @@ public record SaveService(
 
     /** The same for all attempts, except in an earlier format, which does not record it. */
     private long beginningOf(JobPlan plan) {
-        return catalog.view().format() >= SaveTable.FIRST_FORMAT_ALL_OR_NOTHING
+        return Feature.ATOMIC_SAVES.isIn(catalog.view().format())
                 ? catalog.saves().beginningOf(plan.record())
                 : catalog.view().version();
     }

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.protocol.v1.Answer;
@@ -39,7 +40,7 @@ class JobTrafficLedgerTest {
 
     private final Map<Member, Node> alive = new ConcurrentHashMap<>();
     private final List<Member> reportsAsked = new CopyOnWriteArrayList<>();
-    private int format = Allowance.FIRST_FORMAT;
+    private int format = Feature.ALLOWANCES.since();
     private final Node a1 = new Node(A1);
     private final Node a2 = new Node(A2);
     private final Node b1 = new Node(B1);
@@ -266,7 +267,7 @@ class JobTrafficLedgerTest {
 
     @Test
     void aCalleeOfAnEarlierReleaseAsksForNoAllowanceAndSoIsAskedForItsRows() {
-        format = Allowance.FIRST_FORMAT - 1;
+        format = Feature.ALLOWANCES.since() - 1;
         alive.remove(A2);
         JobTrafficCounter merger = new JobTrafficCounter(a1, JOB);
         assertThatThrownBy(() -> merger.scan(A2, ScanRequest.getDefaultInstance(), _ -> {}))

@@ -1,12 +1,12 @@
 package org.trixel.catalog.state.commands;
 
 import java.util.Optional;
-import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.v1.AuditEvent;
 import org.trixel.protocol.v1.VersionInfo;
 
@@ -70,7 +70,7 @@ final class AuditTrail {
         if (!author.getAction().isEmpty()) {
             long number = transition.head().getAuditEvents() + 1;
             transition.head().setAuditEvents(number);
-            boolean isOff = transition.head().getFormat() >= AuthorRights.FIRST_FORMAT
+            boolean isOff = Feature.AUTHOR_RIGHTS.isIn(transition.head().getFormat())
                     && command.getChangeRights().hasRestricted()
                     && !command.getChangeRights().getRestricted();
             transition

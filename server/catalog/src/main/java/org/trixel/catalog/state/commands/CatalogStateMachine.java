@@ -16,7 +16,6 @@ import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.CellChange;
 import org.trixel.catalog.state.tables.DiskTable;
-import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.RefusalTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.VersionGaps;
@@ -30,6 +29,7 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.result.JobId;
 
@@ -89,8 +89,7 @@ public final class CatalogStateMachine {
             return unchanged(head, map, new PendingWrites(), null);
         }
         budget.setCostClass(entry.getProposal().getCostClass());
-        SeatPlan seats =
-                head.getFormat() >= MemberRegistry.FORMAT_WITH_EARLY_RULE ? before.nextSeats() : before.seatPlan();
+        SeatPlan seats = Feature.EARLY_COPY_RULE.isIn(head.getFormat()) ? before.nextSeats() : before.seatPlan();
         StateTransition transition = new StateTransition(store, budget, head.toBuilder(), map, seats.copyRule());
         Command command = Command.getDefaultInstance();
         try {

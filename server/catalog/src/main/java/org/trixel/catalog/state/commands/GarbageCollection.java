@@ -14,7 +14,6 @@ import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
-import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.TagTable;
 import org.trixel.catalog.state.tables.VersionHorizon;
@@ -25,6 +24,7 @@ import org.trixel.catalog.v1.DropRecord;
 import org.trixel.catalog.v1.Expiry;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.federation.Feature;
 
 /**
  * Incremental garbage collection of the catalog, one log entry's share at a time. It forgets expired jobs, advances the
@@ -147,7 +147,7 @@ final class GarbageCollection {
         clear(CatalogTable.DESCRIPTIONS.key.and(id), ByteString.EMPTY, _ -> {});
         clear(CatalogTable.SAVES.key.and(id), ByteString.EMPTY, _ -> {});
         // In later formats they stay, so that the repeat of a save does not bring its dataset back.
-        if (transition.head().getFormat() < SaveTable.FIRST_FORMAT_ALL_OR_NOTHING) {
+        if (!Feature.ATOMIC_SAVES.isIn(transition.head().getFormat())) {
             clear(CatalogTable.SAVE_IDS.key.and(id), ByteString.EMPTY, _ -> {});
         }
         if (rowsLeft > 0) {

@@ -26,6 +26,7 @@ import org.trixel.catalog.v1.UnitRecord;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 
@@ -43,7 +44,6 @@ final class Installation {
     private static final int WORK_A_PERIOD = 4;
     private static final int BYTES_A_WORK = 128;
     private static final int MAX_PLACES_LOST_AT_ONCE = 64;
-    private static final int FIRST_FORMAT_THAT_LOOKS_AHEAD = 8;
 
     /** An installation of fewer items than this takes the very next version. */
     private static final long MIN_ITEMS_FOR_SPARE_VERSIONS = 1 << 15;
@@ -189,7 +189,7 @@ final class Installation {
     }
 
     private boolean looksAhead() {
-        return transition.head().getFormat() >= FIRST_FORMAT_THAT_LOOKS_AHEAD;
+        return Feature.INSTALLATION_LOOKS_AHEAD.isIn(transition.head().getFormat());
     }
 
     /**

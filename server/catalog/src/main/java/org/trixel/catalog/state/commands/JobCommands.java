@@ -14,7 +14,6 @@ import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobListing;
 import org.trixel.catalog.state.tables.JobTable;
-import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.StoreKey;
@@ -26,6 +25,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
@@ -106,8 +106,7 @@ public final class JobCommands {
                 JobRecord record = regions.retain(sent);
                 transition.pendingWrites().put(CatalogTable.JOBS.key.and(id), record);
                 JobListing.add(transition, record);
-                if (record.getSnapshot() < head.getVersion()
-                        && head.getFormat() >= SaveTable.FIRST_FORMAT_ALL_OR_NOTHING) {
+                if (record.getSnapshot() < head.getVersion() && Feature.ATOMIC_SAVES.isIn(head.getFormat())) {
                     transition.pendingWrites().put(CatalogTable.JOB_BEGINNINGS.key.and(id), head.getVersion());
                 }
                 head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
@@ -213,7 +212,7 @@ public final class JobCommands {
                             JobListing.keyOf(job),
                             CatalogTable.CANCELLED_JOBS.key.and(id),
                             CatalogTable.JOB_BEGINNINGS.key.and(id))
-                    .filter(row -> transition.head().getFormat() >= 7
+                    .filter(row -> Feature.JOB_LISTS.isIn(transition.head().getFormat())
                             && transition.store().get(row).isPresent())
                     .forEach(transition.pendingWrites()::remove);
             ReserveQuotas.chargeJobs(transition.head(), -ReserveQuotas.bytesOf(job));

@@ -24,6 +24,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.user.UserNames;
 import org.trixel.protocol.ModelWire;
@@ -83,7 +84,7 @@ final class RightsCommands {
     }
 
     private boolean derivesRights() {
-        return transition.head().getFormat() >= AuthorRights.FIRST_FORMAT;
+        return Feature.AUTHOR_RIGHTS.isIn(transition.head().getFormat());
     }
 
     private boolean isOperator() {

@@ -19,6 +19,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
@@ -48,7 +49,7 @@ final class SaveCommands {
                     manifest.getSave().getJob());
         }
         JobId job = new JobId(manifest.getSave().getJob());
-        if (transition.head().getFormat() >= SaveTable.FIRST_FORMAT_ALL_OR_NOTHING
+        if (Feature.ATOMIC_SAVES.isIn(transition.head().getFormat())
                 && transition
                         .store()
                         .get(CatalogTable.CANCELLED_JOBS.key.and(job))

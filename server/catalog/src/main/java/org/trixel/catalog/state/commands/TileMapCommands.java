@@ -26,6 +26,7 @@ import org.trixel.catalog.v1.SplitRecord;
 import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
@@ -222,7 +223,9 @@ record TileMapCommands(StateTransition transition) {
         checkArgument(
                 split.isPending()
                         && (size == TileSize.BASE
-                                || (split.parts() == 1 && transition.head().getFormat() >= TileSize.FIRST_FORMAT))
+                                || (split.parts() == 1
+                                        && Feature.LONG_TILES.isIn(
+                                                transition.head().getFormat())))
                         && tile.trixel().level() >= map.tilings().of(size).level()
                         && (!tile.isTimeless()
                                 || TimelessPlacement.isIn(transition.head().getFormat()))

@@ -8,12 +8,12 @@ import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
-import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 
 /**
@@ -70,7 +70,7 @@ record UnsavedDatasets(StateTransition transition, DatasetCommands datasets) {
     }
 
     private static boolean areListed(StateTransition transition) {
-        return transition.head().getFormat() >= SaveTable.FIRST_FORMAT_ALL_OR_NOTHING;
+        return Feature.ATOMIC_SAVES.isIn(transition.head().getFormat());
     }
 
     private static StoreKey keyOf(DatasetId id) {

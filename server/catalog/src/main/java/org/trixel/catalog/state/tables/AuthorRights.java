@@ -8,7 +8,6 @@ import org.trixel.protocol.v1.User;
 
 /** What the author of a command may do, as of one state of the catalog. It takes no node's word for that. */
 public record AuthorRights(Author author, UserTable users, RightsTable rights) {
-    public static final int FIRST_FORMAT = 8;
 
     /** Refuses a token that is revoked, expired or replaced. */
     public User user() {

@@ -17,6 +17,7 @@ import org.trixel.catalog.v1.HeadOrBuilder;
 import org.trixel.catalog.v1.HoldRecord;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
@@ -29,9 +30,6 @@ import org.trixel.protocol.ModelWire;
  */
 public final class BackupHolds {
     public static final Duration KEPT = Duration.ofDays(7);
-
-    /** From this format on, holds follow cells into compacted batches, and every node can take held pieces from another. */
-    public static final int FOLLOWING_FORMAT = 8;
 
     /** From a backup's first entry to the copy of the state, any batch may come to be in it. */
     private static final long MAX_OPEN_MILLIS = Duration.ofMinutes(20).toMillis();
@@ -102,7 +100,7 @@ public final class BackupHolds {
      * this batch in place of the backup's own, so it is held too.
      */
     public static void holdCompacted(StateTransition transition, List<BatchRecord> sources, BatchRecord compacted) {
-        if (transition.head().getFormat() >= FOLLOWING_FORMAT
+        if (Feature.FOLLOWING_HOLDS.isIn(transition.head().getFormat())
                 && sources.stream().anyMatch(source -> hasBackedUpCells(transition, source))) {
             hold(transition, compacted);
         }
@@ -110,7 +108,7 @@ public final class BackupHolds {
 
     private static boolean hasBackedUpCells(StateTransition transition, BatchRecord batch) {
         return batch.getSerial() <= throughSerial(transition.head())
-                || (transition.head().getFormat() >= FOLLOWING_FORMAT
+                || (Feature.FOLLOWING_HOLDS.isIn(transition.head().getFormat())
                         && areInUse(transition.head())
                         && transition
                                 .store()

@@ -16,7 +16,6 @@ import org.trixel.model.error.TrixelException;
  * that meets a lock is refused with {@code OVERLOADED}; its writer helps the installation to its end, and tries again.
  */
 public final class BulkIngestTable {
-    public static final int FIRST_FORMAT = 7;
 
     private BulkIngestTable() {}
 

@@ -6,6 +6,7 @@ import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.v1.BuildCompactedRequest;
 import org.trixel.protocol.v1.CompactionSource;
 
@@ -14,13 +15,12 @@ import org.trixel.protocol.v1.CompactionSource;
  * be lost. So it keeps the old ones until it has seen enough copies of the new, and can build those from them.
  */
 public final class CompactionTable {
-    private static final int FIRST_FORMAT = 8;
 
     private CompactionTable() {}
 
     /** @param sources with their footprints */
     public static void add(StateTransition transition, long serial, List<CompactionSource> sources) {
-        if (transition.head().getFormat() >= FIRST_FORMAT) {
+        if (Feature.COMPACTION_RECORDS.isIn(transition.head().getFormat())) {
             PendingWrites rows = transition.pendingWrites();
             sources.forEach(
                     source -> rows.put(keyOf(source.getSerial(), source.getId().getNumber()), serial));
@@ -32,7 +32,7 @@ public final class CompactionTable {
 
     /** For a batch that is being removed. What was compacted into it stays known, as the ids of ingests do. */
     public static void forgetSources(StateTransition transition, BatchRecord batch) {
-        if (transition.head().getFormat() >= FIRST_FORMAT && batch.getOriginsCount() > 0) {
+        if (Feature.COMPACTION_RECORDS.isIn(transition.head().getFormat()) && batch.getOriginsCount() > 0) {
             transition.pendingWrites().remove(CatalogTable.COMPACTED_FROM.key.and(batch.getSerial()));
         }
     }

@@ -17,6 +17,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.v1.DatasetProto;
 
 /**
@@ -27,7 +28,6 @@ import org.trixel.protocol.v1.DatasetProto;
  * tombstones, since a client can make any number.
  */
 public final class DropTable {
-    public static final int FIRST_FORMAT_THAT_RESTORES = 7;
 
     private DropTable() {}
 
@@ -44,7 +44,7 @@ public final class DropTable {
         PendingWrites pendingWrites = transition.pendingWrites();
         DropRecord.Builder record =
                 DropRecord.newBuilder().setId(dataset.id().toString()).setVersion(version);
-        if (transition.head().getFormat() >= FIRST_FORMAT_THAT_RESTORES && !drop.getPurge()) {
+        if (Feature.RESTORABLE_DROPS.isIn(transition.head().getFormat()) && !drop.getPurge()) {
             StoreReader store = transition.store();
             record.setIsRestorable(true)
                     .setFirstVersion(firstVersionOf(store, dataset, restorationsOf(store, dataset.id())));
@@ -104,7 +104,7 @@ public final class DropTable {
     }
 
     public static boolean wasRestoredAfter(StateTransition transition, DatasetId id, long version) {
-        return transition.head().getFormat() >= FIRST_FORMAT_THAT_RESTORES
+        return Feature.RESTORABLE_DROPS.isIn(transition.head().getFormat())
                 && restorationsOf(transition.store(), id).getRestoredInList().stream()
                         .anyMatch(restored -> restored > version);
     }

@@ -7,6 +7,7 @@ import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.MemberRecord;
 import org.trixel.catalog.v1.MemberRegistryRecord;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
@@ -20,12 +21,10 @@ import org.trixel.model.tile.Tiling;
  * @param index the index of the log entry that changed it last; 0 if none has
  */
 public record MemberRegistry(long index, Federation federation, SeatPlan seats) {
-    /** From this format on, the catalog itself holds every entry to the rule of the {@link #nextSeats}. */
-    public static final int FORMAT_WITH_EARLY_RULE = 9;
 
     /** The plan that the members allow. A federation keeps the seats of its founding until its members change. */
     public SeatPlan nextSeats(int format) {
-        return format >= FORMAT_WITH_EARLY_RULE && index > 0 ? seats.strongest(federation) : seats.next(federation);
+        return Feature.EARLY_COPY_RULE.isIn(format) && index > 0 ? seats.strongest(federation) : seats.next(federation);
     }
 
     public static MemberRegistry load(KeyValueStore store, Federation initialMembers) {

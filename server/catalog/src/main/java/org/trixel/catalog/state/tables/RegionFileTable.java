@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.Optional;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.RegionFileUse;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
@@ -14,7 +15,6 @@ import org.trixel.protocol.v1.JobRecord;
  * only the first of them takes the file through the log. {@code SharedRegions} writes the rows.
  */
 public final class RegionFileTable {
-    private static final int FIRST_FORMAT = 7;
     private static final int MIN_LENGTH = 32 << 10;
 
     private RegionFileTable() {}
@@ -29,7 +29,7 @@ public final class RegionFileTable {
 
     /** The record for a command, which names its regions by checksum too if they are worth sharing. */
     public static JobRecord withChecksum(JobRecord job, int format) {
-        return format >= FIRST_FORMAT && job.getRegions().length() >= MIN_LENGTH
+        return Feature.SHARED_REGION_FILES.isIn(format) && job.getRegions().length() >= MIN_LENGTH
                 ? job.toBuilder().setRegionsSha256(checksumOf(job)).build()
                 : job;
     }

@@ -28,8 +28,6 @@ import org.trixel.protocol.v1.SaveProto;
 
 /** Which datasets are saved results of jobs, what they were made from, and the saves that made their steps. */
 public record SaveTable(StoreReader store) {
-    /** From this format on, a cancelled save is not committed, and a failed first save leaves no dataset. */
-    public static final int FIRST_FORMAT_ALL_OR_NOTHING = 8;
 
     /** More than are dropped while one save is repeated. */
     private static final int GENERATIONS_SEARCHED = 256;

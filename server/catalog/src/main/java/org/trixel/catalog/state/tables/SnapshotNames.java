@@ -14,6 +14,7 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.SnapshotName;
 
 /**
@@ -22,14 +23,13 @@ import org.trixel.model.result.SnapshotName;
  * a job gives and takes has the history up to that creation instead. It serves every other job at that version too.
  */
 public final class SnapshotNames {
-    private static final int FIRST_FORMAT_WITH_CREATIONS = 7;
 
     private SnapshotNames() {}
 
     /** @param fingerprint of the dataset's definition */
     public static void addCreation(StateTransition transition, DatasetId dataset, long fingerprint) {
         Head.Builder head = transition.head();
-        if (head.getFormat() < FIRST_FORMAT_WITH_CREATIONS) {
+        if (!Feature.SNAPSHOT_NAMES_OF_CREATIONS.isIn(head.getFormat())) {
             return;
         }
         long history = Hashing.sipHash24()

@@ -13,6 +13,7 @@ import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Head;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -107,14 +108,14 @@ public final class StateTransition {
 
     /** Voids the checks of receipts that proposers have made so far. */
     public void noteNodesChanged() {
-        if (head.getFormat() >= BulkIngestTable.FIRST_FORMAT) {
+        if (Feature.CHECKED_RECEIPTS.isIn(head.getFormat())) {
             head.setNodesChangedAt(head.getIndex());
         }
     }
 
     /** Whether the format has users, their rights and the audit. */
     public boolean hasUsers() {
-        return head.getFormat() >= UserTable.FIRST_FORMAT;
+        return Feature.USERS.isIn(head.getFormat());
     }
 
     /** Has every node check its calls again. */

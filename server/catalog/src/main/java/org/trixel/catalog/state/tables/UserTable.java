@@ -22,7 +22,6 @@ import org.trixel.protocol.v1.User;
  * nodes' configuration. Immutable.
  */
 public final class UserTable {
-    public static final int FIRST_FORMAT = 7;
 
     private static final UserRecord SHARED = UserRecord.newBuilder()
             .setUser(User.newBuilder().setName(UserNames.SHARED).setRole(User.Role.WRITE))

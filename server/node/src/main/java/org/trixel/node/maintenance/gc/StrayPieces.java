@@ -15,6 +15,7 @@ import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
@@ -29,7 +30,6 @@ import org.trixel.protocol.TileSetWire;
  * <p>The pieces of a batch that was compacted are judged likewise, by the copies of the new batch.
  */
 record StrayPieces(Member self, CatalogView catalog, IngestRegistry ingests, Census census) {
-    private static final int FORMAT_WITH_STAND_INS = 8;
 
     /** As {@link PieceCensus#amongHolders}. */
     interface Census {
@@ -128,7 +128,7 @@ record StrayPieces(Member self, CatalogView catalog, IngestRegistry ingests, Cen
                                     tiles.add(key.tile());
                                 }
                             }
-                            if (catalog.format() >= FORMAT_WITH_STAND_INS) {
+                            if (Feature.STAND_INS.isIn(catalog.format())) {
                                 Lists.partition(tiles, HintedHandoff.TILES_PER_ENTRY)
                                         .forEach(some -> ingests.standIn(
                                                 self,

@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.rebalance.HealingRule;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
@@ -38,7 +39,6 @@ import org.trixel.protocol.v1.HealingSettings;
  */
 public final class AbsenceMonitor implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(AbsenceMonitor.class);
-    private static final int FORMAT = 7;
     private static final int SURVEYS_AN_OUTAGE = 10;
     private static final Duration MAX_SURVEY_PAUSE = Duration.ofMinutes(1);
     private static final Duration RECHECK_PAUSE = Duration.ofSeconds(10);
@@ -83,7 +83,8 @@ public final class AbsenceMonitor implements MaintenancePlanner {
         Duration replaceAfter = Duration.ofMillis(settings.getReplaceAfterMillis());
         boolean isSurveyDue =
                 hasPassed(Comparators.min(replaceAfter.dividedBy(SURVEYS_AN_OUTAGE), MAX_SURVEY_PAUSE), lastSurvey);
-        if (catalog.view().format() < FORMAT || !(isSurveyDue || hasPassed(RECHECK_PAUSE, lastCheck))) {
+        if (!Feature.ABSENT_MEMBERS.isIn(catalog.view().format())
+                || !(isSurveyDue || hasPassed(RECHECK_PAUSE, lastCheck))) {
             return;
         }
         long registryIndex = catalog.members().registryIndex();

@@ -14,12 +14,12 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.Authorship;
-import org.trixel.catalog.state.tables.AuthorRights;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.HaloExchange;
@@ -110,7 +110,8 @@ public final class HaloWidening {
             if (e.code().isDenial() || e.code() == ErrorCode.LIMIT_EXCEEDED || e.code() == ErrorCode.DISK_FULL) {
                 Supplier<Integer> cancellation = () -> catalog.beginWidening(dataset, dataset.halo(), timeout);
                 // Earlier formats give a node only the rights of 'shared'.
-                var _ = e.code().isDenial() || catalog.view().format() >= AuthorRights.FIRST_FORMAT
+                var _ = e.code().isDenial()
+                                || Feature.AUTHOR_RIGHTS.isIn(catalog.view().format())
                         ? Authorship.asNode(cancellation)
                         : cancellation.get();
             }

@@ -21,12 +21,12 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.TileMap;
-import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
@@ -313,7 +313,7 @@ public final class PieceFetcher {
      */
     boolean reachesAllHolders(Tile tile) {
         return catalog.tileMap().holders(tile).stream()
-                .filter(holder -> catalog.format() < BackupHolds.FOLLOWING_FORMAT
+                .filter(holder -> !Feature.FOLLOWING_HOLDS.isIn(catalog.format())
                         || catalog.federation().isActive(holder))
                 .noneMatch(network::isSuspect);
     }

@@ -14,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.tables.JobListing;
-import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.ErrorKind;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.node.auth.Permissions;
 import org.trixel.node.auth.Principal;
@@ -88,7 +88,7 @@ final class SubmittedJobs {
                     .addJobs(JobListing.entryOf(readable(caller, request.getJob(), timeout), 0))
                     .build();
         }
-        catalog.requireFormat(UserTable.FIRST_FORMAT, "Listing jobs", timeout);
+        catalog.requireFormat(Feature.JOB_LISTS, "Listing jobs", timeout);
         catalog.sync(timeout);
         Optional<String> own = Optional.of(caller.user());
         List<JobList.Entry> jobs = request.getWantsStates()
@@ -127,7 +127,7 @@ final class SubmittedJobs {
 
     Empty cancel(Principal caller, JobRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        catalog.requireFormat(UserTable.FIRST_FORMAT, "Cancelling a job", timeout);
+        catalog.requireFormat(Feature.JOB_LISTS, "Cancelling a job", timeout);
         JobId id = new JobId(request.getJob());
         // It is not planned, since the job to be stopped may have taken all the memory for that.
         JobRecord job = plans.recordOf(id, timeout);

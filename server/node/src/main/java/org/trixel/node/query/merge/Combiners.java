@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.trixel.job.group.Chunk;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.query.coordinator.ResultPath;
@@ -29,7 +30,6 @@ import org.trixel.protocol.v1.ScanRequest;
  * one partial for all of it. See {@code journal/decisions/combiners.md}.
  */
 record Combiners(MergerResources node, MergeOrder order, Chunk chunk, JobTrafficCounter traffic) {
-    private static final int FIRST_FORMAT = 9;
 
     /** The job itself may be one. */
     static final int MAX_LARGE_JOBS_IF_IDLE = 1;
@@ -92,7 +92,7 @@ record Combiners(MergerResources node, MergeOrder order, Chunk chunk, JobTraffic
                 && ResultPath.gainsFor(plan.estimate(), node.cpu().cores() * Math.max(1, siteNodes))
                                 .remoteShare()
                         > 0
-                && node.catalog().format() >= FIRST_FORMAT
+                && Feature.COMBINERS.isIn(node.catalog().format())
                 && !chunk.isSparse()
                 && !order.staysAtSite()
                 && !plan.record().getDetached()

@@ -25,6 +25,7 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
@@ -191,7 +192,7 @@ public final class JobPlanner {
         };
         JobRecord record = submitted.toBuilder()
                 .setSnapshot(snapshot.orElseGet(catalog.view()::version))
-                .setHasFormat7(catalog.view().format() >= 7)
+                .setHasFormat7(Feature.NEWER_PARTIALS.isIn(catalog.view().format()))
                 .clearChunkLength()
                 .build();
         Job job = memory.parse(

@@ -9,6 +9,7 @@ import org.trixel.job.group.CalendarPeriods;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.ChunkList;
 import org.trixel.mesh.TrixelCover;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -20,7 +21,6 @@ import org.trixel.model.time.TimeRange;
  * journal/decisions/long-chunks.md}.
  */
 public final class LongChunks {
-    private static final int FIRST_FORMAT = 10;
 
     /** For each node of a site. With more, a call's own cost hardly shows. */
     private static final int TILES_A_NODE = 8;
@@ -47,7 +47,7 @@ public final class LongChunks {
      */
     static boolean maySuit(JobPlanner.Checked checked, CatalogView catalog) {
         return maySuit(checked.job())
-                && catalog.format() >= FIRST_FORMAT
+                && Feature.LONG_CHUNKS.isIn(catalog.format())
                 && checked.record().getSnapshot() <= catalog.version()
                 && !checked.record().getDetached();
     }

@@ -42,6 +42,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
@@ -95,9 +96,6 @@ public final class ScanService {
 
     /** The most tiles that a lane takes ahead, so that their halo supplements share calls. */
     private static final int MAX_TILES_IN_HAND = 64;
-
-    /** An earlier merger would ignore {@link Answer#getCellsReused}. */
-    private static final int FIRST_FORMAT_WITH_REUSE_IN_ANSWERS = 9;
 
     /** A tile that is ready for a core. */
     private record Loaded(Tile tile, TileInputLoader loader, TileWork work) {}
@@ -539,7 +537,7 @@ public final class ScanService {
             }
 
             private void send(Partial partial) {
-                if (catalog.format() < FIRST_FORMAT_WITH_REUSE_IN_ANSWERS) {
+                if (!Feature.REUSE_IN_ANSWERS.isIn(catalog.format())) {
                     traffic.countReused(cellsReused);
                     cellsReused = 0;
                 }

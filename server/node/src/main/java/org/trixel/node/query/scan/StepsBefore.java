@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.GatheredSupplements;
@@ -63,7 +64,7 @@ record StepsBefore(
                             .anyMatch(site -> !site.equals(network.self().site()));
             // The earlier release answered such jobs, and no site is made whole until the upgrade is finalized.
             boolean mayCross = dataset.halo().millis() > 0
-                    || (format < TileMap.FIRST_FORMAT_OF_WHOLE_SITES
+                    || (!Feature.WHOLE_SITES.isIn(format)
                             && sitesWith(together, _ -> true).isEmpty());
             return mayMove || !mayCross ? first : gather.apply(true);
         };
