@@ -262,6 +262,29 @@ class RestoredDisksTest {
         }
     }
 
+    @Test
+    void aCatalogThatWasFoundedAgainStopsOnceTheTrueLeaderCalls() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            List<String> later = List.of("b1", "c1");
+            each(later, nodes::join);
+            await("the later nodes vote", () -> nodes.voters("b1").size() == 3);
+            nodes.ingest("b1", 0);
+            each(List.of("a1", "b1", "c1"), nodes::stop);
+            nodes.wipe("a1");
+            nodes.permit("a1").grant();
+            TestNode second = nodes.start("a1");
+            nodes.awaitReady(List.of("a1"));
+
+            each(later, nodes::start);
+
+            await("the second catalog stops", second.fatal::isDone);
+            assertThat(second.fatal.join()).hasMessageContaining("has led a catalog of its own");
+            nodes.stop("a1");
+            assertThat(nodes.ingest("b1", 1)).isEqualTo(2);
+        }
+    }
+
     /** d1 was down while d2 joined, so it knows of no member that the restored voters lack. */
     @Test
     void aMemberThatMissedEveryJoinIsNotStoppedByRestoredMachines() throws Exception {

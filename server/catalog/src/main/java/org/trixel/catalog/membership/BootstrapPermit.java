@@ -64,16 +64,16 @@ public final class BootstrapPermit {
     public void grantWithFolder(String host) throws IOException {
         if (isPortable) {
             issueAs(file);
-        } else if (!isAnotherMachine(host)) {
+        } else if (isThisMachine(host)) {
             grant();
         }
     }
 
-    /** A name that is not known yet may be meant for this one. */
-    private static boolean isAnotherMachine(String host) throws IOException {
+    /** False in doubt, as for a name that is not known yet. */
+    private static boolean isThisMachine(String host) throws IOException {
         try {
             InetAddress address = InetAddress.getByName(host);
-            return !address.isLoopbackAddress() && NetworkInterface.getByInetAddress(address) == null;
+            return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
         } catch (UnknownHostException _) {
             return false;
         }

@@ -294,6 +294,10 @@ public final class MembershipManager implements AutoCloseable {
 
     /** A replica that is up to date knows every node that has ever led its catalog. */
     private void stopIfForked() {
+        Optional<Member> rival = node.rivalLeader();
+        if (rival.isPresent()) {
+            throw node.identity().markForked(rival.get());
+        }
         Optional<Member> stranger = node.unknownLeader();
         if (stranger.isPresent() && catalogWorks() && node.unknownLeader().equals(stranger)) {
             throw node.identity().markForked(stranger.get());

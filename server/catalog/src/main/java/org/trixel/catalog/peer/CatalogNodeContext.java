@@ -63,6 +63,7 @@ public final class CatalogNodeContext {
     private volatile @Nullable Testimony testimonyAtRest;
     private volatile @Nullable Member callerAhead;
     private volatile @Nullable Member unknownLeader;
+    private volatile @Nullable Member rivalLeader;
 
     public CatalogNodeContext(
             SeedMembers seedMembers,
@@ -136,6 +137,14 @@ public final class CatalogNodeContext {
                 .filter(leader -> federation().find(leader.name()).isEmpty());
     }
 
+    /**
+     * A node that called as the leader of a catalog that was founded apart from this one. Only this federation's nodes can
+     * call, so one of the two is a second catalog. It is this one, if it lacks that node or is the shorter.
+     */
+    public Optional<Member> rivalLeader() {
+        return Optional.ofNullable(rivalLeader);
+    }
+
     /** The last node to call as a leader since this was last asked, unless Raft has it as this node's leader. */
     public Optional<Member> takeLeadingCaller() {
         return Optional.ofNullable(leadingCaller.getAndSet(null))
@@ -147,10 +156,18 @@ public final class CatalogNodeContext {
             leadingCaller.set(MemberRegistry.memberOf(request.getAskerAddress()));
         }
         Bootstrap own = identity.bootstrap().orElse(null);
-        if (own == null || !CatalogLineage.origin(own).equals(request.getAskerOrigin())) {
+        if (own == null || request.getAskerOrigin().isEmpty()) {
             return;
         }
         Member caller = MemberRegistry.memberOf(request.getAskerAddress());
+        if (!CatalogLineage.origin(own).equals(request.getAskerOrigin())) {
+            if (request.getAskerLeads()
+                    && voter().filter(RaftVoter::leads).isPresent()
+                    && (federation().find(caller.name()).isEmpty() || request.getAskerIndex() > replica.index())) {
+                rivalLeader = caller;
+            }
+            return;
+        }
         if (request.getAskerIndex() > replica.index() && !voters().contains(caller)) {
             callerAhead = caller;
         }

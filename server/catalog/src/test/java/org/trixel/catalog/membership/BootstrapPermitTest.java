@@ -49,6 +49,10 @@ class BootstrapPermitTest {
         permit.grantWithFolder(ELSEWHERE);
         assertThat(permit.isValid()).isFalse();
 
+        // No address, so nothing is asked of a name server.
+        permit.grantWithFolder("[unknown]");
+        assertThat(permit.isValid()).isFalse();
+
         permit.grantWithFolder("127.0.0.2");
         assertThat(permit.isValid()).isTrue();
         assertThat(permitOf("another", 5, 5, 4).isValid()).isFalse();
