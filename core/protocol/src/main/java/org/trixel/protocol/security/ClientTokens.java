@@ -10,11 +10,16 @@ import org.trixel.model.error.TrixelException;
  * The bearer tokens that a client sends with each call.
  *
  * @param token every client has it
- * @param operatorToken an operator has this one too, which lets it do what cannot be undone, and change settings
+ * @param operatorToken an operator has this one too, which lets it do what cannot be undone, and change settings. One of
+ *     another federation is left out, since the nodes that are called are those of {@code token}.
  */
 public record ClientTokens(AccessToken token, Optional<AccessToken> operatorToken) {
     public static final String TOKEN_VARIABLE = "TRIXEL_TOKEN";
     public static final String OPERATOR_VARIABLE = "TRIXEL_OPERATOR_TOKEN";
+
+    public ClientTokens {
+        operatorToken = operatorToken.filter(operator -> operator.authority().equals(token.authority()));
+    }
 
     /** Without an operator's token. */
     public static ClientTokens of(AccessToken token) {
