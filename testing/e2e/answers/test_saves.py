@@ -132,3 +132,19 @@ def test_what_cannot_be_saved_changes_nothing(mirror):
     for options in ({}, {"save": "new", "output": "new.nc"}):
         assert "one of" in mirror.cluster.call("run", mirror.write(pentads), **options).failed(2)
     assert mirror.cluster.json("dataset", "list") == before
+
+
+@pytest.mark.parametrize(("inner", "outer"), [("day", "month"), ("month", "step")])
+def test_a_stage_that_leaves_out_saved_periods_is_refused(mirror, inner, outer):
+    source, name = f"source_of_{outer}s", f"staged_{outer}s"
+    mirror.load(source, steps(mirror, 0, 800, 1500, shift=3))
+
+    def staged(*times):
+        job = means("stage", JANUARY, APRIL, outer) | {"group": {"time": outer}}
+        return job | {"with": {"stage": means(source, *times, inner)}}
+
+    save(mirror, name, staged(JANUARY, APRIL))
+    for times in (MARCH, APRIL), (JANUARY, FEBRUARY), (APRIL, "2016-05-01"):
+        assert "leaves out" in mirror.cluster.call("run", mirror.write(staged(*times)), save=name).failed(2)
+    mirror.cluster.json("delete", source, "--time", JANUARY, FEBRUARY)
+    save(mirror, name, staged(FEBRUARY, APRIL))

@@ -66,7 +66,7 @@ public record SavedJob(Stage stage, String fingerprint) {
     }
 
     /**
-     * A driving stage may begin or end inside a period only where its dataset does.
+     * A driving stage may begin or end inside a period, or inside the saved range, only where its dataset does.
      *
      * @param origin the first save's {@link #origin}
      * @param hasCells whether the stored driver of a job has any at some times
@@ -98,7 +98,27 @@ public record SavedJob(Stage stage, String fingerprint) {
                     throw partOfAPeriod(job, each, origin);
                 }
             }
+            if (depth > 0 && leftOutBy(own.range()).anyMatch(times -> hasCells.test(jobs.getLast(), times))) {
+                throw job.spec()
+                        .get("time")
+                        .refusal(
+                                "this stage leaves out a part of the range that is saved, whose steps would be replaced by"
+                                        + " nothing. Give the stage and the saved job the same 'time'.");
+            }
         }
+    }
+
+    /** The parts of the saved range that lie before and after a stage's. */
+    private Stream<TimeRange> leftOutBy(TimeRange covered) {
+        TimeRange saved = range();
+        Stream.Builder<TimeRange> parts = Stream.builder();
+        if (saved.start() < covered.start()) {
+            parts.add(new TimeRange(saved.start(), Math.min(covered.start(), saved.end())));
+        }
+        if (covered.end() < saved.end()) {
+            parts.add(new TimeRange(Math.max(covered.end(), saved.start()), saved.end()));
+        }
+        return parts.build();
     }
 
     private static boolean arePeriods(TimeGroups groups) {
