@@ -1,10 +1,13 @@
 """An export has a dataset's very cells, and ingests again, into that dataset or a new one."""
 
+import shutil
+
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
 
+import trixel as tx
 from harness import grib
 from harness.exports import export
 from harness.files import Stored, write_grid, write_swath
@@ -113,3 +116,39 @@ def test_a_refused_export_leaves_its_folder_as_it_was(mirror, world, tmp_path):
         assert "region needs" in refusal("even", "--region", *region)
     assert [file.read_text() for file in tmp_path.iterdir()] == ["the original"]
     assert export(mirror, "even", tmp_path / "twice") == export(mirror, "even", tmp_path / "twice")
+
+
+def test_a_part_of_a_granule_replaces_no_other_cells(mirror, tmp_path):
+    cluster, hours = mirror.cluster, np.array([1.0, 2, 23, 25])
+    lat = np.array([10.0, -10, 10, -10])
+    files = [
+        write_swath(tmp_path / f"{name}.nc", lat[cells], lat[cells], hours[cells], {"x": hours[cells]})
+        for name, cells in {"early": slice(2), "midnight": slice(2, 4)}.items()
+    ]
+    cluster.json("dataset", "create", "cut", like=files[0])
+    cluster.json("ingest", "cut", *files)
+
+    def exported(folder, *window):
+        return cluster.json("export", "cut", "-o", tmp_path / folder, *window)["files"]
+
+    def cells_of(name):
+        return cluster.json("dataset", "show", name)["cells"]
+
+    early, before = exported("days", "--time", "2016-01-01", "2016-01-02")
+    (after,) = exported("days", "--time", "2016-01-02", "2016-01-03")
+    assert exported("days", "--time", "2016-01-02", "2016-01-03") == [after] != [before]
+    north, south = exported("north", "--region", 0, 90, -180, 180), exported("south", "--region", -90, 0, -180, 180)
+    assert cluster.json("ingest", "cut", early)["replaced"] == 1
+    for part in before, after, north[0]:
+        assert "--replace" in cluster.call("ingest", "cut", part).failed(2)
+    with tx.connect(cluster.env()["TRIXEL_URL"], cluster.env()["TRIXEL_TOKEN"]) as store:
+        with pytest.raises(tx.Refused, match="may have cells outside"):
+            store.ingest("cut", xr.load_dataset(north[0]), granule="early.nc")
+    assert cells_of("cut") == 4
+
+    cluster.json("dataset", "create", "parts", like=early)
+    cluster.json("ingest", "parts", *north)
+    assert cluster.json("ingest", "parts", *north)["replaced"] == 2
+    assert "--replace" in cluster.call("ingest", "parts", *south).failed(2)
+    cluster.json("ingest", "parts", *(shutil.move(part, f"{part}.south.nc") for part in south))
+    assert cells_of("parts") == 4

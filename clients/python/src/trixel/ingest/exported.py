@@ -34,6 +34,7 @@ class Export:
             "exported dataset": note["dataset"],
             "exported generation": str(note.get("generation", 0)),
             "exported snapshot": str(data.attrs.get("snapshot_id", "")),
+            "exported window": note.get("window", ""),
         }
 
     @classmethod

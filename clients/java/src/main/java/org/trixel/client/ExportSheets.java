@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -22,6 +23,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.result.SnapshotName;
+import org.trixel.model.time.TimeRange;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
@@ -33,7 +35,7 @@ import org.trixel.piece.codec.BlockBuffer;
  * pass finds each sheet's units and cells, and a second writes the values in their places. Thread-safe.
  */
 record ExportSheets(Dataset dataset, SnapshotName snapshot, CellWindow window, CellSink sink) {
-    private record Found(SortedMap<Long, IngestUnit> units, CellRanks cells) {}
+    private record Found(SortedMap<Long, IngestUnit> units, CellRanks cells, LongSummaryStatistics times) {}
 
     private record Open(SheetShape shape, long[] unitKeys, CellSink.Sheet sheet, AtomicLongArray cellsOfUnits) {}
 
@@ -60,7 +62,8 @@ record ExportSheets(Dataset dataset, SnapshotName snapshot, CellWindow window, C
     private void note(Patch patch, Map<String, Found> found) {
         if (cellsInWindow(patch).findAny().isPresent()) {
             Found sheet = found.computeIfAbsent(
-                    sheetOf(patch), _ -> new Found(new ConcurrentSkipListMap<>(), new CellRanks()));
+                    sheetOf(patch),
+                    _ -> new Found(new ConcurrentSkipListMap<>(), new CellRanks(), new LongSummaryStatistics()));
             for (int step = 0; step < patch.stepCount(); step++) {
                 sheet.units().putIfAbsent(unitOf(patch, step).key(), unitOf(patch, step));
             }
@@ -69,6 +72,14 @@ record ExportSheets(Dataset dataset, SnapshotName snapshot, CellWindow window, C
                         .addAll(cellsInWindow(patch)
                                 .mapToLong(points::indexInFile)
                                 .toArray());
+            }
+            if (patch.unit(0) instanceof IngestUnit.Granule) {
+                var times = cellsInWindow(patch)
+                        .mapToLong(cell -> patch.time(0, cell))
+                        .summaryStatistics();
+                synchronized (sheet.times()) {
+                    sheet.times().combine(times);
+                }
             }
         }
     }
@@ -93,7 +104,12 @@ record ExportSheets(Dataset dataset, SnapshotName snapshot, CellWindow window, C
             case Geometry.CurvilinearGrid grid
             when window.region().equals(Box.WORLD) -> SheetShape.ofWhole(units, grid, found.cells());
             case Geometry.CurvilinearGrid grid -> SheetShape.of(units, grid, found.cells());
-            case Geometry.Swath _ -> SheetShape.ofGranule(units, found.cells());
+            case Geometry.Swath _ ->
+                SheetShape.ofGranule(
+                        units,
+                        found.cells(),
+                        window,
+                        new TimeRange(found.times().getMin(), found.times().getMax() + 1));
         };
         return new Open(
                 shape,

@@ -9,11 +9,13 @@ import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.cells.CellSink;
+import org.trixel.model.cells.CellWindow;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
 
 /**
  * The rows and columns of an exported file, and where each stored cell goes in them.
@@ -72,7 +74,7 @@ record SheetShape(CellSink.Layout layout, long cells, LongUnaryOperator placeOf)
     }
 
     /** A granule's shape is not stored, but the order of its cells is, and that breaks ties between partners. */
-    static SheetShape ofGranule(List<IngestUnit> granule, CellRanks cells) {
+    static SheetShape ofGranule(List<IngestUnit> granule, CellRanks cells, CellWindow window, TimeRange times) {
         long count = cells.complete();
         if (count > Integer.MAX_VALUE) {
             throw new TrixelException(
@@ -80,6 +82,9 @@ record SheetShape(CellSink.Layout layout, long cells, LongUnaryOperator placeOf)
                     "A granule has %,d cells, which NetCDF-3 cannot hold. Narrow --time or --region.",
                     count);
         }
-        return new SheetShape(new CellSink.Layout(granule, (int) count, 1, NO_AXIS, NO_AXIS), count, cells::rankOf);
+        return new SheetShape(
+                new CellSink.Layout(granule, (int) count, 1, NO_AXIS, NO_AXIS, window, window.during(times)),
+                count,
+                cells::rankOf);
     }
 }

@@ -1,10 +1,14 @@
 package org.trixel.formats.export;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
@@ -13,6 +17,8 @@ import org.trixel.model.dataset.Variable;
  * What a dataset knows of its cells and CF cannot say exactly. An exported file has it as JSON in a global attribute, so
  * that it fits its dataset again and raises no doubt. The components' names are the keys there, and must not change.
  *
+ * @param window the {@code CellWindow} to which a granule was cut, as text; empty if it is whole, and before release 0.5
+ * @param extent likewise, the part of that window whose times the granule's cells span
  * @param file the name that it was written under, which stands for that of its {@code granule}, if it is one
  * @param arrays the names of all its arrays, by which a file that has been rewritten is told
  * @param coordinates the arrays of its {@code latitude}, its {@code longitude} and any {@code time}
@@ -22,6 +28,8 @@ import org.trixel.model.dataset.Variable;
  */
 public record ExportNote(
         String dataset,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String window,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String extent,
         String file,
         String granule,
         List<String> arrays,
@@ -34,6 +42,8 @@ public record ExportNote(
 
     /** The global attribute with the constants of the dataset's reading, if it has any. */
     public static final String CONSTANTS = "trixel_constants";
+
+    private static final Pattern EXTENT = Pattern.compile("\"extent\":\"([-0-9 ]*)\"");
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -92,6 +102,12 @@ public record ExportNote(
 
     public String toJson() throws JsonProcessingException {
         return JSON.writeValueAsString(this);
+    }
+
+    /** The {@code extent} in a text that has the beginning of a note's JSON. */
+    public static String extentIn(String head) {
+        Matcher extent = EXTENT.matcher(head);
+        return extent.find() ? extent.group(1) : "";
     }
 
     /** How the JSON of each of a dataset's files begins. */

@@ -85,7 +85,8 @@ record FileSource(
                             ? FileDescription.ofExport(
                                     export.get().note().dataset(),
                                     export.get().note().generation(),
-                                    arrays.globalAttributes().text("snapshot_id"))
+                                    arrays.globalAttributes().text("snapshot_id"),
+                                    export.get().note().window())
                             : cells.description();
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());

@@ -1,5 +1,6 @@
 package org.trixel.formats.write;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.trixel.formats.export.ExportNote;
 import org.trixel.model.cells.CellSink;
+import org.trixel.model.cells.CellWindow;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
@@ -25,7 +27,7 @@ import ucar.nc2.iosp.Layout;
 
 /**
  * Writes an export as a folder of CF NetCDF files. They appear only once all are whole, and replace nothing but an earlier
- * export of the same dataset. Closing it before it is finished leaves the folder as it was. Thread-safe.
+ * export of the same dataset, and no part of a granule by another. Closing it before it is finished leaves the folder as it was. Thread-safe.
  */
 public final class ExportFolder implements CellSink, AutoCloseable {
     /** Not every reader takes the 4 GiB that NetCDF-3 allows a variable without records. */
@@ -87,9 +89,8 @@ public final class ExportFolder implements CellSink, AutoCloseable {
 
     @Override
     public Sheet create(Dataset dataset, SnapshotName snapshot, Layout layout) {
-        String name = nameOf(dataset, layout.units().getFirst());
         try {
-            checkReplaceable(folder.resolve(name), dataset);
+            String name = nameBesideOtherParts(nameOf(dataset, layout.units().getFirst()), dataset, layout.window());
             names.add(name);
             Path path = Files.createFile(staging.output().resolve(name));
             return ExportFile.create(path, new ExportHeader(dataset, snapshot, layout, name), maxFixedBytes);
@@ -131,6 +132,21 @@ public final class ExportFolder implements CellSink, AutoCloseable {
         };
     }
 
+    /** Another name, if the file that is there has a part of the granule that this window leaves out. */
+    private String nameBesideOtherParts(String name, Dataset dataset, CellWindow window) throws IOException {
+        Path file = folder.resolve(name);
+        checkReplaceable(file, dataset);
+        if (!Files.exists(file) || window.holds(CellWindow.parse(ExportNote.extentIn(headOf(file))))) {
+            return name;
+        }
+        String other = "%s-%s.nc"
+                .formatted(
+                        MoreFiles.getNameWithoutExtension(file),
+                        Hashing.farmHashFingerprint64().hashString(window.text(), StandardCharsets.UTF_8));
+        checkReplaceable(folder.resolve(other), dataset);
+        return other;
+    }
+
     private static void checkReplaceable(Path file, Dataset dataset) throws IOException {
         if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !isExportOf(file, dataset.name())) {
             throw new TrixelException(
@@ -142,12 +158,14 @@ public final class ExportFolder implements CellSink, AutoCloseable {
     }
 
     private static boolean isExportOf(Path file, String dataset) throws IOException {
-        return Files.isRegularFile(file)
-                && MoreFiles.asByteSource(file)
-                        .slice(0, HEAD_BYTES)
-                        .asCharSource(StandardCharsets.ISO_8859_1)
-                        .read()
-                        .contains(ExportNote.openingOf(dataset));
+        return Files.isRegularFile(file) && headOf(file).contains(ExportNote.openingOf(dataset));
+    }
+
+    private static String headOf(Path file) throws IOException {
+        return MoreFiles.asByteSource(file)
+                .slice(0, HEAD_BYTES)
+                .asCharSource(StandardCharsets.ISO_8859_1)
+                .read();
     }
 
     private TrixelException failure(Exception cause) {

@@ -106,6 +106,8 @@ final class ExportHeader {
         Schema schema = dataset.schema();
         var note = new ExportNote(
                 dataset.name(),
+                layout.window().text(),
+                layout.extent().text(),
                 file,
                 layout.units().getFirst() instanceof IngestUnit.Granule(String name) ? name : file,
                 entries.stream().map(Entry::name).toList(),

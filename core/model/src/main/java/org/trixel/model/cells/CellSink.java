@@ -21,8 +21,21 @@ public interface CellSink {
      * @param units some steps in order of time, or one granule, whose cells are one column
      * @param latitudes a rectilinear grid's, in microdegrees; otherwise empty
      * @param longitudes likewise, rising, and so perhaps past 180 degrees
+     * @param window that to which a granule is cut; for steps, everything
+     * @param extent likewise, the part of that window whose times the granule's cells span
      */
-    record Layout(List<IngestUnit> units, int rows, int columns, int[] latitudes, int[] longitudes) {}
+    record Layout(
+            List<IngestUnit> units,
+            int rows,
+            int columns,
+            int[] latitudes,
+            int[] longitudes,
+            CellWindow window,
+            CellWindow extent) {
+        public Layout(List<IngestUnit> units, int rows, int columns, int[] latitudes, int[] longitudes) {
+            this(units, rows, columns, latitudes, longitudes, CellWindow.EVERYTHING, CellWindow.EVERYTHING);
+        }
+    }
 
     /** One file's cells, which are numbered row by row. They may come in any order, from any thread, and twice. */
     interface Sheet extends AutoCloseable {

@@ -28,6 +28,9 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
     /** Begins the place of the ids of a file's tracks or stations. A later file may add to them. */
     public static final String LIST = "the list ";
 
+    /** The place of the window to which an export has cut its granule. */
+    public static final String EXPORTED_WINDOW = "exported window";
+
     private static final String SEPARATOR = ", ";
     private static final int MAX_LETTERS = 100;
     private static final int MAX_LETTERS_OF_LIST = 2_000;
@@ -89,8 +92,10 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
      *
      * @param snapshotId tells its federation from others, whose datasets may have the same names
      */
-    public static FileDescription ofExport(String dataset, int generation, String snapshotId) {
+    public static FileDescription ofExport(String dataset, int generation, String snapshotId, String window) {
         return of(Map.of(
+                EXPORTED_WINDOW,
+                window,
                 EXPORTED_DATASET,
                 dataset,
                 EXPORTED_GENERATION,
@@ -101,13 +106,14 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
 
     /**
      * Whether its file may replace a unit of the dataset unasked. An export of this federation also replaces any unit of its own
-     * dataset, and elsewhere that dataset's other exports.
+     * dataset, and elsewhere that dataset's other exports. Whether it has all of a granule's cells is not judged here.
      *
      * @param isInHistory whether a full name is that of one of this federation's snapshots
      */
     public boolean mayReplace(FileDescription stored, DatasetId dataset, Predicate<String> isInHistory) {
         Optional<DatasetId> origin = exportedFrom(isInHistory);
-        return differencesFrom(stored).stream().allMatch(place -> onlyAddsIds(place, stored))
+        return differencesFrom(stored).stream()
+                        .allMatch(place -> place.equals(EXPORTED_WINDOW) || onlyAddsIds(place, stored))
                 || (origin.isPresent()
                         && (origin.get().equals(dataset) || origin.equals(stored.exportedFrom(isInHistory))));
     }

@@ -26,6 +26,7 @@ import org.trixel.cli.archive.FileListing.Listed;
 import org.trixel.client.Namesakes;
 import org.trixel.formats.read.FileFingerprint;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.CellWindow;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Geometry;
@@ -234,6 +235,14 @@ final class ArchiveSurvey {
             return Optional.of("their times do not meet. To keep both, rename one, or ingest a link to it under another"
                     + " name. To discard the earlier one, add --replace");
         }
+        if (timesOf(earlier)
+                .map(windowOf(earlier)::during)
+                .filter(held -> !windowOf(later).holds(held))
+                .isPresent()) {
+            return Optional.of(
+                    "they were exported with other --time or --region. If they have no cell in common, rename one"
+                            + " to keep both. To discard the earlier one, add --replace");
+        }
         return Optional.ofNullable(descriptions.get(later.path()))
                 .flatMap(said -> Optional.ofNullable(descriptions.get(earlier.path()))
                         .filter(other -> !said.mayReplace(
@@ -242,6 +251,12 @@ final class ArchiveSurvey {
                 .map(places ->
                         "they describe themselves otherwise, in %s. Give each series a dataset of its own; or to discard the earlier one, add --replace"
                                 .formatted(String.join(", ", places)));
+    }
+
+    private CellWindow windowOf(InspectedFile file) {
+        return Optional.ofNullable(descriptions.get(file.path()))
+                .map(CellWindow::exportedIn)
+                .orElse(CellWindow.EVERYTHING);
     }
 
     private Optional<TimeRange> timesOf(InspectedFile file) {
