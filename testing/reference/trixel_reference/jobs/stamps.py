@@ -35,7 +35,8 @@ def shift_of(job: Any, unit: Unit) -> int:
 def _passes_leap_day(job: Any, unit: Unit) -> bool:
     """A `noleap` model's 28 February ends on 1 March, which in a leap year is a day later."""
     start, end = (STANDARD.date(np.int64(time // DAY))[1:] for time in (unit.bounds[0], unit.key - 1))
-    return job.driver.schema.calendar is STANDARD and (*start, *end) == (2, 28, 2, 29) and unit.key % DAY == 0
+    lacks_it = job.driver.schema.noleap or start == (2, 28)
+    return job.driver.schema.calendar is STANDARD and lacks_it and end == (2, 29) and unit.key % DAY == 0
 
 
 def _period(job: Any, time: int) -> tuple[int, ...] | None:

@@ -120,7 +120,8 @@ record AddedValues(Job job, BiPredicate<Variable, Dataset> isOfKind) {
     long timeOf(Step step) {
         return job.grouping().stamps() == StampRule.AS_STAMPED
                 ? step.time()
-                : StampRule.ofStatistics(job.driver().schema().calendar()).timeOf(step, step.time());
+                : StampRule.ofStatistics(job.driver().schema(), job.formats().ofSnapshot())
+                        .timeOf(step, step.time());
     }
 
     Dataset datasetOf(Value value) {

@@ -190,11 +190,13 @@ final class JobBinder {
         Schema schema = driver.schema();
         int[] layers = formulas.layersOf(Expression.Value.DRIVER);
         if (spec.formats().isBeforeFormat8()) {
-            return spec.formats().hasEarlierRules() ? StampRule.AS_STAMPED : StampRule.of(schema, layers);
+            return spec.formats().hasEarlierRules()
+                    ? StampRule.AS_STAMPED
+                    : StampRule.of(schema, layers, spec.formats().ofSnapshot());
         }
         List<Dataset> joined = spec.get("join").members().keySet().stream()
                 .map(alias -> requireNonNull(aliases.get(alias)))
                 .toList();
-        return StampRule.of(driver, joined, formulas);
+        return StampRule.of(driver, joined, formulas, spec.formats().ofSnapshot());
     }
 }

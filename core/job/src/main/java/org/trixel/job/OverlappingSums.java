@@ -11,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.Expression.Value;
+import org.trixel.job.group.StampRule;
 import org.trixel.job.join.Reduce;
 import org.trixel.model.cells.IngestUnit.Step;
 import org.trixel.model.dataset.Accumulation;
@@ -100,8 +101,13 @@ public final class OverlappingSums {
         for (int step = first; step < taken.size(); step++) {
             chosen.set(step, step == first || !clash.test(taken.get(chosen.length() - 1), taken.get(step)));
         }
-        String condition =
-                StepCondition.of(taken, chosen::get, job.driver().schema()).orElseThrow();
+        String condition = StepCondition.of(
+                        taken,
+                        chosen::get,
+                        job.driver().schema(),
+                        StampRule.ofStatistics(
+                                job.driver().schema(), job.formats().ofSnapshot()))
+                .orElseThrow();
         Map<String, Object> offered = job.spec().toMap();
         offered.merge("where", condition, "(%s) and (%s)"::formatted);
         return StepAmountsJob.textOf(offered);

@@ -130,7 +130,7 @@ public final class RunningTotals {
     private StepAmountsJob amountsOf(List<Value> added, List<Step> read) {
         Value total = added.getFirst();
         Dataset dataset = totals.datasetOf(total);
-        StampRule rule = StampRule.ofStatistics(dataset.schema().calendar());
+        StampRule rule = StampRule.ofStatistics(dataset.schema(), job.formats().ofSnapshot());
         long start = job.timeGroups().range().start();
         List<Step> all = steps.apply(
                 dataset,
@@ -143,6 +143,7 @@ public final class RunningTotals {
         return new StepAmountsJob(
                 total.alias(),
                 dataset,
+                rule,
                 added.stream()
                         .map(each -> totals.variableOf(each).name())
                         .distinct()

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.job.group.StampRule;
 import org.trixel.model.cells.IngestUnit.Step;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Restart;
@@ -28,7 +29,8 @@ import org.yaml.snakeyaml.Yaml;
  * @param steps those that the job reads, after the one before them if there is one; at least two
  * @param skipsFirst whether there is that one
  */
-record StepAmountsJob(String alias, Dataset dataset, List<String> variables, List<Step> steps, boolean skipsFirst) {
+record StepAmountsJob(
+        String alias, Dataset dataset, StampRule rule, List<String> variables, List<Step> steps, boolean skipsFirst) {
     /** Packing makes a total fall a little, which is no new start. */
     private static final String FALLS = "abs(%s) < 0.99 * abs(%s)";
 
@@ -118,7 +120,7 @@ record StepAmountsJob(String alias, Dataset dataset, List<String> variables, Lis
     private String amount(String total, String before) {
         Optional<String> restarts = guessesRestarts()
                 ? Optional.of(FALLS.formatted(total, before))
-                : StepCondition.of(steps, this::restartsAt, dataset.schema());
+                : StepCondition.of(steps, this::restartsAt, dataset.schema(), rule);
         return restarts.map(when -> "if(%s, %s, %2$s - %s)".formatted(when, total, before))
                 .orElse("(%s - %s)".formatted(total, before));
     }

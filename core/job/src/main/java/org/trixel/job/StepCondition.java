@@ -28,8 +28,7 @@ final class StepCondition {
      * @param steps ascending; of statistics, so that those which are stamped at their end are taken as earlier
      * @param isChosen by their index
      */
-    static Optional<String> of(List<Step> steps, IntPredicate isChosen, Schema schema) {
-        StampRule rule = StampRule.ofStatistics(schema.calendar());
+    static Optional<String> of(List<Step> steps, IntPredicate isChosen, Schema schema, StampRule rule) {
         long[] seconds = steps.stream()
                 .mapToLong(step -> Math.floorDiv(rule.timeOf(step, step.time()) + SECOND_MILLIS / 2, SECOND_MILLIS))
                 .toArray();

@@ -58,6 +58,7 @@ public final class JobReuse {
                 job.formats().hasEarlierRules(),
                 job.formats().isBeforeFormat8(),
                 job.formats().isBeforeFormat9(),
+                job.grouping().stamps(),
                 job.notesOccupiedRegions(),
                 checksumOfPlaces(job.spaceGroups()));
     }
@@ -99,8 +100,7 @@ public final class JobReuse {
                 && !(job.timeGroups() instanceof StepPeriods)
                 && !(job.spaceGroups() instanceof SwathCells)
                 // Whether such a job is refused is found only by a scan in its own periods.
-                && stamps != StampRule.MIXED
-                && stamps != StampRule.MIXED_IN_EQUAL_YEARS;
+                && !stamps.isMixed();
         return suits ? Optional.of(new JobReuse(job, store, policy)) : Optional.empty();
     }
 }

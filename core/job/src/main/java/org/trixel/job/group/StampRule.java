@@ -15,6 +15,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
@@ -23,8 +24,9 @@ import org.trixel.model.time.TimeRange;
  * models stamp January's mean with the end of its bounds, 1 February. A job takes such a step as one millisecond
  * earlier, for its range, its periods and its joins by bounds. Other joins measure from the stamp.
  *
- * <p>A {@code noleap} model's 28 February ends on 1 March. So in a leap year, a step that begins on the 28th and is
- * stamped with that end is taken as the 28th's last millisecond.
+ * <p>A {@code noleap} model's 28 February ends on 1 March. So in a leap year, a step that is stamped with that end is
+ * taken as the 28th's last millisecond. In a dataset that does not record that calendar, only a step that begins on the
+ * 28th shows it.
  */
 public enum StampRule {
     /** No step moves. */
@@ -35,12 +37,15 @@ public enum StampRule {
     MIXED,
     /** As those two, in a calendar whose years are all alike. */
     BEFORE_END_IN_EQUAL_YEARS,
-    MIXED_IN_EQUAL_YEARS;
+    MIXED_IN_EQUAL_YEARS,
+    /** As those two, for a dataset that is known to have no 29 February. */
+    BEFORE_END_IN_NOLEAP,
+    MIXED_IN_NOLEAP;
 
     private static final String POINT = "point";
 
     /** A job that reads nothing of its driver goes by what it reads of the same dataset through joins. */
-    public static StampRule of(Dataset driver, List<Dataset> joined, JobFormulas formulas) {
+    public static StampRule of(Dataset driver, List<Dataset> joined, JobFormulas formulas, int format) {
         Schema schema = driver.schema();
         int[] own = formulas.layersOf(Expression.Value.DRIVER);
         StampRule rule = of(
@@ -51,21 +56,29 @@ public enum StampRule {
                                 .filter(join -> joined.get(join).name().equals(driver.name()))
                                 .flatMap(join -> IntStream.of(formulas.layersOf(join)))
                                 .sorted()
-                                .toArray());
+                                .toArray(),
+                format);
         boolean isMixed = rule != AS_STAMPED
                 && formulas.aggregates().stream()
                         .map(aggregate ->
                                 schema.variablesOf(formulas.layersIn(aggregate.argument(), Expression.Value.DRIVER)))
                         .anyMatch(read -> !read.isEmpty() && read.stream().noneMatch(schema::isStatistic));
-        return isMixed ? mixed(schema.calendar()) : rule;
+        return isMixed ? mixed(schema, format) : rule;
     }
 
-    private static StampRule mixed(Calendar calendar) {
-        return calendar == Calendar.STANDARD ? MIXED : MIXED_IN_EQUAL_YEARS;
+    private static StampRule mixed(Schema schema, int format) {
+        if (passesEveryLeapDay(schema, format)) {
+            return MIXED_IN_NOLEAP;
+        }
+        return schema.calendar() == Calendar.STANDARD ? MIXED : MIXED_IN_EQUAL_YEARS;
+    }
+
+    private static boolean passesEveryLeapDay(Schema schema, int format) {
+        return schema.isNoleap() && Feature.RULES_OF_LEAP_DAYS.isIn(format);
     }
 
     /** @param layers those of the driver that the job reads */
-    public static StampRule of(Schema driver, int[] layers) {
+    public static StampRule of(Schema driver, int[] layers, int format) {
         if (driver.timing() != Schema.Timing.BOUNDED) {
             return AS_STAMPED;
         }
@@ -76,13 +89,25 @@ public enum StampRule {
         boolean readsInstants =
                 read.stream().anyMatch(variable -> variable.sampling().method().equals(POINT));
         if (readsInstants && layers.length > 0) {
-            return mixed(driver.calendar());
+            return mixed(driver, format);
         }
-        return ofStatistics(driver.calendar());
+        return ofStatistics(driver, format);
     }
 
-    public static StampRule ofStatistics(Calendar calendar) {
-        return calendar == Calendar.STANDARD ? BEFORE_END : BEFORE_END_IN_EQUAL_YEARS;
+    /** @param format that in which the snapshot was made */
+    public static StampRule ofStatistics(Schema schema, int format) {
+        if (passesEveryLeapDay(schema, format)) {
+            return BEFORE_END_IN_NOLEAP;
+        }
+        return schema.calendar() == Calendar.STANDARD ? BEFORE_END : BEFORE_END_IN_EQUAL_YEARS;
+    }
+
+    public boolean isMixed() {
+        return this == MIXED || this == MIXED_IN_EQUAL_YEARS || this == MIXED_IN_NOLEAP;
+    }
+
+    private boolean isInNoleap() {
+        return this == BEFORE_END_IN_NOLEAP || this == MIXED_IN_NOLEAP;
     }
 
     public long timeOf(IngestUnit unit, long stamp) {
@@ -96,10 +121,10 @@ public enum StampRule {
         }
         long length = step.bounds().length();
         boolean passesLeapDay = length > DAY_MILLIS
-                && length <= 2 * DAY_MILLIS
+                && (isInNoleap() || length <= 2 * DAY_MILLIS)
                 && leapDayAround(stamp - 1).end() == stamp;
         long value = function.applyAsLong(stamp - 1 - (passesLeapDay ? DAY_MILLIS : 0));
-        if ((this == MIXED || this == MIXED_IN_EQUAL_YEARS) && value != function.applyAsLong(stamp)) {
+        if (isMixed() && value != function.applyAsLong(stamp)) {
             throw new TrixelException(
                     ErrorCode.BAD_JOB,
                     "The job reads both instantaneous variables and means or sums from its driving dataset, at a step"
@@ -130,7 +155,7 @@ public enum StampRule {
 
     /** The 29 February that holds a time; or else an empty range there. */
     private TimeRange leapDayAround(long time) {
-        if ((this == BEFORE_END || this == MIXED) && TimeRange.ALWAYS.contains(time)) {
+        if ((this == BEFORE_END || this == MIXED || isInNoleap()) && TimeRange.ALWAYS.contains(time)) {
             LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(time, DAY_MILLIS));
             if (date.getMonth() == Month.FEBRUARY && date.getDayOfMonth() == 29) {
                 return new TimeRange(date.toEpochDay() * DAY_MILLIS, (date.toEpochDay() + 1) * DAY_MILLIS);

@@ -74,7 +74,15 @@ public enum Feature {
     QUORUM_READS(10),
     /** Racks, and a rate of repairs that can be changed. */
     RACKS(10),
-    SPARED_LEADER(10);
+    SPARED_LEADER(10),
+
+    /** Ingests are taken only from readers of files that are not known to misread. */
+    PRESENT_READERS(11),
+    /** A {@code noleap} step of any length that is stamped with its end, 1 March, counts on 28 February. */
+    RULES_OF_LEAP_DAYS(11);
+
+    /** The last format that this release runs. */
+    public static final int NEWEST_FORMAT = 11;
 
     private final int since;
 

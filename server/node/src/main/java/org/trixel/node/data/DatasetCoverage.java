@@ -206,7 +206,7 @@ final class DatasetCoverage {
         StepPage page = new StepPage(
                 movedVariables(schema, snapshot).isEmpty()
                         ? StampRule.AS_STAMPED
-                        : StampRule.ofStatistics(schema.calendar()),
+                        : StampRule.ofStatistics(schema, catalog.view().formatOf(snapshot)),
                 start,
                 from.isPresent() ? PAGE_OF_STEPS_BYTES : MAX_UNPAGED_STEPS_BYTES);
         var _ = new DatasetSurvey(catalog.view(), dataset, snapshot, page::add)
@@ -239,7 +239,7 @@ final class DatasetCoverage {
                 .addAllMovedVariables(moved)
                 .setJobTimes(ModelWire.encode(new TimeRange(
                         firstMayMove
-                                ? StampRule.ofStatistics(schema.calendar())
+                                ? StampRule.ofStatistics(schema, catalog.view().formatOf(snapshot))
                                         .timesOf(stamps)
                                         .start()
                                 : stamps.start(),

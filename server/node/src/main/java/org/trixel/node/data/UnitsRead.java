@@ -25,7 +25,7 @@ public record UnitsRead(long[] keys, long newestVersion) {
     public static UnitsRead of(CatalogView catalog, Dataset dataset, SaveProto.Read read, long snapshot) {
         TimeRange times = ModelWire.decode(read.getTimes());
         StampRule stamps = read.getRule() == SaveProto.Rule.BEFORE_END
-                ? StampRule.ofStatistics(dataset.schema().calendar())
+                ? StampRule.ofStatistics(dataset.schema(), catalog.formatOf(snapshot))
                 : StampRule.AS_STAMPED;
         TimeRange sought = stamps.stampsOf(times);
         LongStream.Builder keys = LongStream.builder();

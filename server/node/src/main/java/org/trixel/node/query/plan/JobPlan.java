@@ -43,7 +43,6 @@ import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
-import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -267,11 +266,12 @@ public final class JobPlan {
                 () -> CellsBehind.areAtMost(source, 2.0 * job.grouping().count()));
     }
 
-    /** Whether any of the driver's first steps in the job's time is stamped at its end. It may wait for a core. */
-    public boolean beginsWithEndStamps() {
+    /** Whether any of the driver's first steps in the job's time is stamped at its end, and so long. It may wait for a core. */
+    public boolean beginsWithEndStamps(long longerThanMillis) {
         return memory.step(
                 record.getUser(),
-                () -> StoredSteps.firstPageOf(this).stream().anyMatch(IngestUnit.Step::isStampedAtEnd));
+                () -> StoredSteps.firstPageOf(this).stream()
+                        .anyMatch(step -> step.isStampedAtEnd() && step.bounds().length() > longerThanMillis));
     }
 
     /** Whether a peer learns all of the record from a request, and need not find it in the catalog. */

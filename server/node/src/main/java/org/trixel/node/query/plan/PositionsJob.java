@@ -8,6 +8,7 @@ import org.trixel.job.Stage;
 import org.trixel.job.group.StampRule;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
@@ -42,7 +43,8 @@ public record PositionsJob(Dataset dataset, long stamp) {
     /** Its range holds whichever time a job takes the step to have. */
     public String text() {
         Calendar calendar = dataset.schema().calendar();
-        TimeRange times = StampRule.ofStatistics(calendar).timesOf(new TimeRange(stamp, stamp + 1));
+        TimeRange times = StampRule.ofStatistics(dataset.schema(), Feature.NEWEST_FORMAT)
+                .timesOf(new TimeRange(stamp, stamp + 1));
         return "{from: '%1$s', time: ['%2$s', '%3$s'], group: {grid: '%1$s'}, compute: {north: min(lat), east: min(lon)}}"
                 .formatted(dataset.name(), calendar.format(times.start()), calendar.format(times.end()));
     }

@@ -113,7 +113,9 @@ final class TileInputLoader {
                         == tile.period().start()
                 ? unit -> unit instanceof IngestUnit.Step step
                         && step.isStampedAtEnd()
-                        && StampRule.ofStatistics(plan.job().driver().schema().calendar())
+                        && StampRule.ofStatistics(
+                                                plan.job().driver().schema(),
+                                                plan.job().formats().ofSnapshot())
                                         .timeOf(step, step.time())
                                 < tile.period().start()
                 : EVERY_UNIT;
