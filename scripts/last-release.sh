@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
-# Prints the folder of a built checkout of the last release, for the tests of upgrades. It is built once, and kept.
-# Prints nothing if the repository's history lacks that release. TRIXEL_EARLIER_RELEASE names a checkout to use instead.
+# last-release.sh [COMMIT]: prints the folder of a built checkout of that release, or of the last, for the tests of upgrades.
+# It is built once, and kept. Prints nothing if the repository's history lacks that release.
+# TRIXEL_EARLIER_RELEASE names a checkout to use instead of the last release.
 set -euo pipefail
 
 root=$(CDPATH='' cd -- "$(dirname -- "${BASH_SOURCE[0]}")/.." && pwd -P)
 source "$root/scripts/common.sh"
-commit=a0abe263
+commit=${1:-291af792d}
+[[ $# == 0 ]] || unset TRIXEL_EARLIER_RELEASE
 checkout=${TRIXEL_EARLIER_RELEASE:-$root/target/releases/$commit}
 
 unpack() {
@@ -17,7 +19,7 @@ unpack() {
 
 if [[ -z ${TRIXEL_EARLIER_RELEASE:-} && ! -d $checkout ]]; then
     git -C "$root" cat-file -e "$commit^{commit}" 2>/dev/null || exit 0
-    with_lock last-release unpack
+    with_lock "release-$commit" unpack
 fi
 "$checkout/trixel" --version >&2
 echo "$checkout"

@@ -119,9 +119,14 @@ test_main() {
     cat "$log"
 }
 
+# One after the other, since two Mavens that fetch one library may spoil it.
+build_releases() {
+    bash scripts/last-release.sh && bash scripts/last-release.sh a0abe263
+}
+
 test_faults() {
     build_all
-    step "the last release's build" bash scripts/last-release.sh
+    step "the builds of the last two releases" build_releases
     # Or what the builds wrote would hold up the tests' own syncs.
     sync
     # There are six cores for each, and nothing else runs.

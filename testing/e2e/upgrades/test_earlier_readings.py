@@ -1,4 +1,4 @@
-"""Datasets whose files the last release read otherwise keep their answers, and go on taking files and saves."""
+"""Datasets whose files release 0.3.0 read otherwise keep their answers, and go on taking files and saves."""
 
 import json
 
@@ -11,8 +11,8 @@ from answers.test_level_labels import write as write_levels
 from harness.cluster import Cluster, concurrently
 from harness.files import Stored, write_grid
 from harness.mirror import Mirror
+from harness.releases import RELEASE_0_3, built
 from trixel_reference.files.formats import LIBRARY_LOCK
-from upgrades.test_rolling_upgrade import earlier  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
 
@@ -64,7 +64,8 @@ def values(path):
         return xr.load_dataset(path).x.values.tolist()
 
 
-def test_they_keep_their_answers_and_go_on(tmp_path, earlier):  # noqa: F811
+def test_they_keep_their_answers_and_go_on(tmp_path):
+    earlier = built(RELEASE_0_3)
     folder, shape = tmp_path / "cluster", ["--sites", 1, "--nodes-per-site", 1, "--heap", "512m"]
     started = earlier("cluster", "up", "--dir", folder, *shape)
     assert started.returncode == 0, started.stderr
@@ -84,13 +85,15 @@ def test_they_keep_their_answers_and_go_on(tmp_path, earlier):  # noqa: F811
             days = {"time": [f"2016-01-0{day + 1}", f"2016-01-0{day + 2}"]}
             return "run", mirror.write(SAVED[name] | days), "--save", f"saved_{name}"
 
-        def go_on(day):
+        def go_on(day, is_final):
             files = files_of(tmp_path, day)
             for name in SAVED:
                 told = cluster.call("ingest", name, files[name]).succeeded().stderr
                 assert ("earlier release" in told) == (name != "members"), told
                 cluster.json(*saving(name, day))
-            concurrently(lambda name: by_earlier("ingest", name, files[name]), [*SAVED, "marked"])
+            for name in *SAVED, "marked":
+                told = earlier("ingest", name, files[name], env=cluster.env())
+                assert ("Upgrade the client" in told.stderr, told.returncode) == ((True, 2) if is_final else (False, 0))
             assert "former-reading" in cluster.call("ingest", "marked", files["marked"]).failed()
             for name, job in KEPT.items():
                 assert values(mirror.run(job)["output"]) == answers[name], name
@@ -109,16 +112,15 @@ def test_they_keep_their_answers_and_go_on(tmp_path, earlier):  # noqa: F811
 
         cluster.kill(node)
         cluster.start(node)
-        go_on(1)
+        go_on(1, is_final=False)
         for name in "model", "caps":
             assert "upgrade finalize" in cluster.call("dataset", "create", f"new_{name}", like=first[name]).failed()
 
         cluster.json("upgrade", "finalize")
-        go_on(2)
+        go_on(2, is_final=True)
         assert values(mirror.run(PAIRED)["output"]) == 0
         for name in "model", "caps":
             cluster.json("dataset", "create", f"new_{name}", like=first[name])
-        assert "Upgrade the client" in earlier("ingest", "new_model", first["model"], env=cluster.env()).stderr
-        by_earlier("ingest", "new_caps", first["caps"])
+        cluster.json("ingest", "new_caps", first["caps"])
         joined = KEPT["caps"] | {"join": {"caps": {"dataset": "new_caps", "match": "cell"}}}
         assert values(mirror.run(joined)["output"]) == 288

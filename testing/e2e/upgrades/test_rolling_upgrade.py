@@ -1,36 +1,13 @@
-"""A rolling upgrade under load, from the last release or from the checkout that TRIXEL_EARLIER_RELEASE names."""
-
-import os
-import subprocess
-from pathlib import Path
+"""A rolling upgrade under load, from each release that may run beside this one."""
 
 import pytest
 
-from harness.cluster import PATIENCE_SECONDS, REPOSITORY, Cluster
+from harness.cluster import Cluster
 from harness.load import under_load
 from harness.mirror import Mirror
+from harness.releases import RELEASE_0_3, RELEASE_0_4, built, start_earlier
 from harness.weather import MAIN_JOB, Weather
 from upgrades import changed_rules
-
-
-@pytest.fixture(scope="session")
-def earlier():
-    """Runs a command of the last release."""
-    built = subprocess.check_output([REPOSITORY / "scripts/last-release.sh"], text=True).strip()
-    checkout = Path(built or pytest.skip("the repository's history lacks the last release"))
-
-    def call(*arguments, env=None):
-        command = [checkout / "trixel", *map(str, arguments)]
-        return subprocess.run(
-            command, env=os.environ | (env or {}), capture_output=True, text=True, timeout=PATIENCE_SECONDS
-        )
-
-    return call
-
-
-def start_earlier(earlier, cluster, name):
-    started = earlier("cluster", "start-node", name, "--dir", cluster.folder)
-    assert started.returncode == 0, started.stderr
 
 
 def test_a_new_federation_starts_finalized(tmp_path):
@@ -44,7 +21,9 @@ def test_a_new_federation_starts_finalized(tmp_path):
         assert "TRIXEL_OPERATOR_TOKEN" in refusal
 
 
-def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_path, random, earlier):
+@pytest.mark.parametrize("release", [RELEASE_0_3, RELEASE_0_4])
+def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_path, random, release):
+    earlier = built(release)
     shape = ["--sites", 3, "--nodes-per-site", 2, "--heap", "512m"]
     started = earlier("cluster", "up", "--dir", tmp_path / "cluster", *shape)
     assert started.returncode == 0, started.stderr

@@ -8,13 +8,15 @@ import json
 import numpy as np
 import pytest
 
+from answers.test_bounds_and_noleap import CAPS, around, ones
+from answers.test_level_labels import write as write_levels
 from harness.backup import compact, wipe_catalogs
 from harness.cluster import Cluster, trixel
 from harness.files import write_swath
 from harness.known import load, only_number, total_of, write_globe
+from harness.releases import built, start_earlier
 from harness.samples import grid, save
 from upgrades.test_earlier_releases import own_marks, unpack  # noqa: F401
-from upgrades.test_rolling_upgrade import earlier, start_earlier  # noqa: F401
 
 NEVER = 1000
 
@@ -26,6 +28,10 @@ COMMANDS = [
     (6, "ingest orbits day9/orbit.nc --replace"),
     (6, "dataset create totals --like totals.nc --totals v=running --restart 1d"),
     (9, "dataset create pinned --like totals.nc --totals v=running --restart 1d --tiles long"),
+    (9, "dataset create model --like noleap.nc"),
+    (9, "dataset create caps --like caps.nc"),
+    (9, "dataset create ensemble --like ensemble.nc"),
+    (9, "map --tiles long"),
     (6, "dataset show orbits --snapshot {version}"),
     (6, "dataset list --snapshot {version}"),
     (6, "run rain.json -o answer.nc --snapshot {version}"),
@@ -53,22 +59,31 @@ COMMANDS = [
 def write_inputs(folder):
     for name, hour, cells in ("day0/orbit", 0, 2), ("day0/longer", 1, 5), ("day9/orbit", 216, 2):
         (folder / name).parent.mkdir(exist_ok=True)
-        ones = np.ones(cells)
-        write_swath(folder / f"{name}.nc", ones, ones, hour * ones, {"v": ones}, units="hours since 2020-01-01")
+        each = np.ones(cells)
+        write_swath(folder / f"{name}.nc", each, each, hour * each, {"v": each}, units="hours since 2020-01-01")
     save(grid(np.ones((4, 2, 2)).cumsum(0), [6, 12, 18, 24], units="mm"), folder / "totals.nc")
+    ones(folder / "noleap.nc", [0, 1], [0, 1], calendar="noleap")
+    ones(folder / "caps.nc", CAPS, cell_bounds={"lat": around(CAPS, 5)})
+    write_levels(folder / "ensemble.nc", [f"r{number}i1p1f1" for number in range(30)], None, range(30), "2016-01-01")
 
 
 @pytest.mark.parametrize(
     ("release", "stored_format", "first_node"),
-    [("517434b7", 6, "upgraded"), ("7c17572e", 7, "upgraded"), ("a0abe263", 8, "upgraded"), ("a0abe263", 8, "earlier")],
+    [
+        ("517434b7", 6, "upgraded"),
+        ("7c17572e", 7, "upgraded"),
+        ("a0abe263", 8, "upgraded"),
+        ("a0abe263", 8, "earlier"),
+        ("291af792d", 10, "earlier"),
+    ],
 )
-def test_each_command_works_or_changes_nothing(tmp_path, release, stored_format, first_node, request):
+def test_each_command_works_or_changes_nothing(tmp_path, release, stored_format, first_node):
     write_inputs(old := unpack(release, tmp_path / "old"))
     with Cluster(old / "cluster", sites=1, nodes_per_site=4, heap="384m") as cluster:
         first, *_, last = cluster.names()
         if first_node == "earlier":
             cluster.stop(first)
-            start_earlier(request.getfixturevalue("earlier"), cluster, first)
+            start_earlier(built(release), cluster, first)
         job = cluster.json("submit", old / "rain.json", node=last)["job"]
 
         def state():

@@ -196,6 +196,7 @@ class BulkUpload:
         cut_off = CutOffWatch(self._federation, advance)
         self._check()
         start = IngestRequest.Start(**self._names, timeout_millis=int(1000 * self._seconds), user=self._federation.user)
+        start.reader = IngestRequest.CHECKED
         start.waited_millis = int(1000 * min(self._seconds, self._seconds - advance.left()))
         replies: list[IngestReply] = []
         failures: list[Exception] = []

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 from google.protobuf.message import Message
 
 from trixel.errors import Error, Refused, Unavailable, after_last_attempt, bad_argument
+from trixel.rpc import formats
 from trixel.rpc.budget import RetryBudget
 from trixel.rpc.node import Node, Reply
 from trixel.rpc.search import HEDGE_SECONDS, SAMPLE, hedged_pings, in_order, prompt_answers
@@ -106,6 +107,7 @@ class Federation:
             message = request(timeout.millis_for_try(node))
             if isinstance(message, SubmitRequest):
                 message.age_millis = int(1000 * (time.monotonic() - began))
+            formats.check_is_known(message, node)
             return node.call(method, message, reply)
 
         return self.attempt(ask, timeout)

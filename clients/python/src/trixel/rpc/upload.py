@@ -25,6 +25,7 @@ class Upload:
             timeout_millis=int(1000 * self._timeout.seconds),
             user=federation.user,
             replace=may_replace_namesake,
+            reader=IngestRequest.CHECKED,
         )
         self._most_slabs_sent = 0
         self._staged = IngestReply.Staged()

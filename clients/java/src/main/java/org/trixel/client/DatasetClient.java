@@ -18,10 +18,8 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Feature;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.StepSample;
 import org.trixel.protocol.DatasetWire;
@@ -33,7 +31,6 @@ import org.trixel.protocol.v1.DatasetDescription;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.DropRequest;
-import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.MadeBy;
 import org.trixel.protocol.v1.RestoreRequest;
 
@@ -50,14 +47,6 @@ final class DatasetClient {
     }
 
     void createDataset(Dataset dataset, Optional<StepSample> sample, boolean force) {
-        // A node of an earlier release would pass over the size.
-        if (dataset.tileSize() != TileSize.BASE
-                && nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
-                                .getFormat()
-                        < Feature.LONG_TILES.since()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "Long tiles need the operator to run 'trixel upgrade finalize' first.");
-        }
         CreateRequest.Builder request = CreateRequest.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .setDataset(DatasetWire.encode(dataset))

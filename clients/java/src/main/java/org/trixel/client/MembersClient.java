@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.UUID;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Feature;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -42,18 +41,7 @@ public final class MembersClient {
 
     /** Returns at once. Copies that share a rack are parted in the background. An empty name is for no rack. */
     public List<NodeStatus> setRack(List<String> names, String rack) {
-        requireFormatWithRacks("Racks need");
         return update(names, MembersRequest.newBuilder().setRack(rack)).getNodesList();
-    }
-
-    /** A node of an earlier release would pass over what it does not know. */
-    private void requireFormatWithRacks(String subject) {
-        if (nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
-                        .getFormat()
-                < Feature.RACKS.since()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "%s the operator to run 'trixel upgrade finalize' first.", subject);
-        }
     }
 
     /** Returns at once. Refused if the other nodes could not keep the copy rule. */
@@ -110,9 +98,6 @@ public final class MembersClient {
 
     /** Changes the settings of healing that are given, and returns them all. */
     public HealingSettings healing(HealingSettings change) {
-        if (change.hasRepairMbit()) {
-            requireFormatWithRacks("Changing the rate of repairs needs");
-        }
         String id = UUID.randomUUID().toString();
         return FailoverNodes.untilNoConflict(timeout, () -> {
             HealingSettings seen = askHealing(HealingRequest.newBuilder());

@@ -1,20 +1,27 @@
 package org.trixel.client;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
+import org.trixel.protocol.FormatMarks;
 import org.trixel.protocol.rpc.DuplexCall;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Pong;
 
 /**
  * One try of a request, at one node. It makes the call, and ends it when the {@link ProgressDeadline} has passed or the
@@ -99,6 +106,7 @@ final class NodeTry implements AutoCloseable {
 
     /** Makes a call that is soon answered, or whose node gives signs of its work. */
     <Q, R> void call(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        checkIsKnown(request);
         Runnable check = () -> {
             deadline.check();
             leaveIfSilent();
@@ -147,6 +155,7 @@ final class NodeTry implements AutoCloseable {
      * cannot end without the catalog, so the time without that is known to be waiting.
      */
     <Q, R> void callSilent(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        checkIsKnown(request);
         connectionFor(method).stream(method, request, replies, () -> checkContact(Duration.ZERO));
     }
 
@@ -176,12 +185,36 @@ final class NodeTry implements AutoCloseable {
 
     /** Makes a call that only its node can end, or that node's death. */
     <Q, R> void callUntimed(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        checkIsKnown(request);
         connectionFor(method).stream(method, request, replies);
     }
 
     /** Likewise, both ways. */
     <Q, R> DuplexCall<Q, R> openUntimed(MethodDescriptor<Q, R> method) {
         return connectionFor(method).open(method, () -> {});
+    }
+
+    /** A node of an earlier release would pass over a field that it does not know, and do something else than was asked. */
+    private void checkIsKnown(Object request) {
+        if (node.pong().getNewestFormat() >= Feature.NEWEST_FORMAT || !(request instanceof Message message)) {
+            return;
+        }
+        Optional<FieldDescriptor> unknown = FormatMarks.latestNeededBy(message)
+                .filter(field -> !knows(node.pong(), field))
+                .filter(field -> !knows(ask(ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()), field));
+        if (unknown.isPresent()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The request's '%s' needs format %d, and node %s runs an earlier release. Once every node runs the"
+                            + " new one, an operator must run 'trixel upgrade finalize'.",
+                    unknown.get().getName(),
+                    FormatMarks.since(unknown.get()),
+                    pool.addressOf(node.node()));
+        }
+    }
+
+    private static boolean knows(Pong node, FieldDescriptor field) {
+        return Math.max(node.getFormat(), node.getNewestFormat()) >= FormatMarks.since(field);
     }
 
     private NodeConnection connectionFor(MethodDescriptor<?, ?> method) {

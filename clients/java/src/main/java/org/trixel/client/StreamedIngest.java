@@ -168,6 +168,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
                 .setTimeoutMillis(Math.max(1, timeout.toMillis()))
                 .setMaxCells(maxCells)
                 .setReplace(namesakes == Namesakes.REPLACE)
+                .setReader(IngestRequest.Reader.CHECKED)
                 .setUser(user);
     }
 

@@ -86,6 +86,21 @@ public final class DatasetWire {
         return message.build();
     }
 
+    /** Leaves out the labels that their dimension's meaning gives back. */
+    public static DatasetProto withoutRepeatedLabels(DatasetProto dataset) {
+        DatasetProto.Builder brief = dataset.toBuilder();
+        for (DatasetProto.Variable.Builder variable : brief.getVariablesBuilderList()) {
+            for (DatasetProto.Dimension.Builder each : variable.getDimensionsBuilderList()) {
+                if (new Variable.Dimension(each.getName(), each.getValuesList(), each.getMeaning())
+                        .texts()
+                        .equals(each.getLabelsList())) {
+                    each.clearLabels();
+                }
+            }
+        }
+        return brief.build();
+    }
+
     public static Schema decodeSchema(DatasetProto message) {
         return new Schema(
                 geometry(message),

@@ -40,10 +40,12 @@ import org.trixel.model.federation.Feature;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.FormatMarks;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.BackupPart;
+import org.trixel.protocol.v1.DatasetProto;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
@@ -128,9 +130,15 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public void create(UUID request, Dataset dataset, Duration timeout) {
+        DatasetProto whole = DatasetWire.encode(dataset);
+        if (view().format() < StateFormat.NEWEST) {
+            FormatMarks.latestNeededBy(DatasetWire.withoutRepeatedLabels(whole))
+                    .ifPresent(field -> requireFormat(
+                            FormatMarks.since(field), "A dataset with '%s'".formatted(field.getName()), timeout));
+        }
         Command.Create.Builder create = Command.Create.newBuilder()
                 .setRequest(request.toString())
-                .setDataset(FormatGate.cutTo(view().format(), DatasetWire.encode(dataset)));
+                .setDataset(FormatGate.cutTo(view().format(), whole));
         write(Command.newBuilder().setCreate(create).build(), timeout);
     }
 

@@ -15,7 +15,6 @@ import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.TileSize;
 import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
@@ -111,6 +110,7 @@ public final class AdminServices {
                 .setSite(network.self().site())
                 .setVersion(catalog.view().version())
                 .setFormat(catalog.view().format())
+                .setNewestFormat(Feature.NEWEST_FORMAT)
                 .setIndex(catalog.view().index())
                 .setLagNanos(network.lag().toNanos())
                 .setTimeoutStretch((float) network.health().factor())
@@ -132,16 +132,6 @@ public final class AdminServices {
         };
         Dataset checked = InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get));
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        if (dataset.schema().isNoleap()) {
-            catalog.requireFormat(Feature.LONG_TILES, "A dataset in the noleap calendar", timeout);
-        }
-        if (dataset.schema().geometry() instanceof RectilinearGrid grid && grid.hasBounds()) {
-            catalog.requireFormat(
-                    Feature.LONG_TILES, "A grid whose bounds do not lie midway between its centres", timeout);
-        }
-        if (dataset.tileSize() != TileSize.BASE) {
-            catalog.requireFormat(Feature.LONG_TILES, "A dataset with long tiles", timeout);
-        }
         witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();
     }

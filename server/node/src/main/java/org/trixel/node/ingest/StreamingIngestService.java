@@ -38,6 +38,7 @@ import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.IngestRequest.StepCase;
 import org.trixel.protocol.v1.SaveProto;
+import org.trixel.protocol.v1.SlabSourceProto;
 
 /**
  * The coordinator of an ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
@@ -255,7 +256,7 @@ final class StreamingIngestService {
                     .setAccepted(IngestReply.Accepted.newBuilder().setTakesCompactLayers(true))
                     .build());
             SlowClientGuard requests = new SlowClientGuard(call, reservation::isContended);
-            receiveCells(requests, pipeline, limitsOf(memoryPlan), start.getMaxCells());
+            receiveCells(requests, pipeline, limitsOf(memoryPlan), start);
             calls.stages().ended("cells");
             pipeline.finish();
             calls.stages().ended("copies");
@@ -310,9 +311,22 @@ final class StreamingIngestService {
                 calls, dataset, catalog.view().federation().tilings().of(dataset), settings, pages);
     }
 
-    private static void receiveCells(
-            SlowClientGuard requests, IngestPipeline pipeline, CutterLimits limits, long maxCells) {
+    private void checkReader(IngestRequest.Start start, SlabSourceProto source) {
+        if (source.hasSaid()
+                && start.getReader() == IngestRequest.Reader.UNSTATED
+                && Feature.PRESENT_READERS.isIn(catalog.view().format())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Clients before release 0.5.0 misread some files and arrays, so nothing was ingested. Upgrade the"
+                            + " client. A program with a reader of its own sets 'reader' to CHECKED in its 'start'.");
+        }
+    }
+
+    private void receiveCells(
+            SlowClientGuard requests, IngestPipeline pipeline, CutterLimits limits, IngestRequest.Start start) {
+        long maxCells = start.getMaxCells();
         for (IngestRequest next = requests.next(); !next.hasEnd(); next = requests.next()) {
+            checkReader(start, next.getSource());
             SlabSource source = new SlabSource(
                     expect(next, StepCase.SOURCE).getSource(),
                     limits,

@@ -12,6 +12,7 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.trixel.protocol.FormatMarks;
 import org.trixel.protocol.v1.FormatProto;
 
 /**
@@ -62,7 +63,7 @@ public final class FormatGate {
     public static <M extends Message> M cutTo(int format, M message) {
         Message.Builder kept = message.newBuilderForType();
         message.getAllFields().forEach((field, value) -> {
-            if (field.getOptions().getExtension(FormatProto.sinceFormat) <= format) {
+            if (FormatMarks.since(field) <= format) {
                 kept.setField(field, cutValueTo(format, value));
             }
         });
@@ -94,7 +95,7 @@ public final class FormatGate {
                 input.skipField(tag);
                 continue;
             }
-            noteMark(field.getOptions().getExtension(FormatProto.sinceFormat), field.getName());
+            noteMark(FormatMarks.since(field), field.getName());
             if (field.getType() != FieldDescriptor.Type.MESSAGE && field.getType() != FieldDescriptor.Type.ENUM) {
                 input.skipField(tag);
             } else if (isDelimited) {

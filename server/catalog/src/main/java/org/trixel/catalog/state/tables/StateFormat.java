@@ -4,6 +4,7 @@ import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Head;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 
 /**
  * The federation's format: one number, kept in the catalog, that fixes which log entries and stored formats are in use,
@@ -22,7 +23,7 @@ public final class StateFormat {
      * That of a new federation. It rises, once in a release, with any change to {@link CatalogTable}, to the stored
      * messages or to the rows that an entry writes.
      */
-    public static final int NEWEST = 11;
+    public static final int NEWEST = Feature.NEWEST_FORMAT;
 
     /** A bootstrap record without a format has this one. */
     private static final int FIRST_RECORDED = 6;

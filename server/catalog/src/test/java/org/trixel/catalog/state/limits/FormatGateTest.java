@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +24,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.LogProto;
 import org.trixel.catalog.v1.MemberRecord;
+import org.trixel.protocol.v1.ClientProto;
 import org.trixel.protocol.v1.FormatProto;
 
 class FormatGateTest {
@@ -38,6 +40,23 @@ class FormatGateTest {
                 .as("the numbers without the mark of a later format, such as [(trixel.v1.since_format) = 11]")
                 .containsExactlyInAnyOrderElementsOf(
                         Resources.readLines(Resources.getResource("log-format-" + format + ".txt"), UTF_8));
+    }
+
+    /** Or a node of the last release would pass it over, and do something else than was asked. The list never changes. */
+    @Test
+    void whateverWasAddedToAClientsRequestHasAMark() throws IOException {
+        Map<String, Set<Integer>> unmarked = new TreeMap<>();
+        ClientProto.getDescriptor()
+                .findServiceByName("Clients")
+                .getMethods()
+                .forEach(call -> gather(call.getInputType(), 10, unmarked));
+        List<String> released = Resources.readLines(Resources.getResource("requests-format-10.txt"), UTF_8);
+        // An earlier node refuses a whole call that it does not know.
+        unmarked.keySet().removeIf(type -> released.stream().noneMatch(line -> line.startsWith(type + "=")));
+
+        assertThat(unmarked.entrySet().stream().map(Object::toString))
+                .as("the numbers without a mark, such as [(since_format) = 11, (dispensable) = true]")
+                .containsExactlyInAnyOrderElementsOf(released);
     }
 
     @Test
