@@ -31,7 +31,7 @@ COMMANDS = [
     (9, "dataset create model --like noleap.nc"),
     (9, "dataset create caps --like caps.nc"),
     (9, "dataset create ensemble --like ensemble.nc"),
-    (9, "map --tiles long"),
+    (9, "split --at 10,10 --time 2016-01-01 --tiles long"),
     (6, "dataset show orbits --snapshot {version}"),
     (6, "dataset list --snapshot {version}"),
     (6, "run rain.json -o answer.nc --snapshot {version}"),
