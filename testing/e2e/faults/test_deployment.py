@@ -141,3 +141,51 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins_and_leaves(tm
         for node in nodes:
             node.kill()
             node.wait()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
+@pytest.mark.usefixtures("room_for_four_nodes")
+def test_a_join_whose_node_never_started_can_be_taken_back(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    hosts, out, nodes = tmp_path / "hosts", tmp_path / "out", []
+    hosts.write_text("oslo 127.0.78.1\n")
+    trixel("configure", hosts, "-o", out, data="data", port=free_node_port(), allow_small=True).succeeded()
+    config = out / "oslo-1/node.yaml"
+    config.write_text(re.sub("listen: .*", "listen: 127.0.78.1", config.read_text()))
+    exports = (out / "oslo.env").read_text() + (out / "operator.token.env").read_text()
+    env = dict(word.split("=", 1) for word in shlex.split(exports) if "=" in word)
+
+    def start(folder):
+        with open(folder / "log", "w") as log:
+            command = [REPOSITORY / "trixel", "node", "--config", folder / "node.yaml"]
+            nodes.append(subprocess.Popen(command, stdout=log, stderr=log))
+
+    try:
+        start(out / "oslo-1")
+        eventually(lambda: trixel("status", check=True, env=env).status == 0, "it is founded")
+        restored = shutil.copytree(out, tmp_path / "restored", ignore=shutil.ignore_patterns("data"))
+        for site, host in ("oslo", "127.0.78.2"), ("lima", "127.0.78.3"):
+            trixel("member", "join", site, host, folder=out).succeeded()
+        handed_out = shutil.copytree(out / "oslo-2", tmp_path / "handed-out")
+
+        assert "no node or site 'oslo-9'" in trixel("member", "remove", "oslo-2", "oslo-9", env=env).failed()
+        for _ in range(2):
+            removed = trixel("member", "remove", "oslo-2", "lima", json=True, env=env).json()
+            assert removed == {"nodes": ["lima-1", "oslo-2"], "complete": True}
+        assert not re.search(r"127\.0\.78\.[23]", (out / "oslo.env").read_text())
+
+        nodes[0].kill()
+        nodes[0].wait()
+        lose_marks(out / "oslo-1/data")
+        start(out / "oslo-1")
+        trixel("resume", folder=out).succeeded()
+        start(handed_out)
+        eventually(lambda: re.search("removed|revoked", (handed_out / "log").read_text()), "its key is refused")
+        assert [node["name"] for node in trixel("status", json=True, env=env).json()["nodes"]] == ["oslo-1"]
+
+        trixel("member", "join", "oslo", "127.0.78.4", folder=restored).succeeded()
+        assert [folder.name for folder in sorted(restored.glob("oslo-*"))] == ["oslo-1", "oslo-3"]
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()

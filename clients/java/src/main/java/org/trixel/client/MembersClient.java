@@ -44,6 +44,19 @@ public final class MembersClient {
         return update(names, MembersRequest.newBuilder().setRack(rack)).getNodesList();
     }
 
+    /** Whether the catalog has, or once had, a node or a site of this name. */
+    public boolean knows(String name) {
+        try {
+            var _ = ask(List.of(name), MembersRequest.newBuilder());
+            return true;
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.BAD_ARGUMENT) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** Returns at once. Refused if the other nodes could not keep the copy rule. */
     public List<NodeStatus> beginDrain(List<String> names) {
         return update(names, MembersRequest.newBuilder().setDraining(true)).getNodesList();

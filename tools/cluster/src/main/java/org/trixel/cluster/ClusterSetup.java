@@ -101,7 +101,7 @@ final class ClusterSetup {
                 asked.rack().isEmpty() ? asked.withRack(settings.spec().emptiestRack(neighbours)) : asked;
         Member newcomer = settings.spec()
                 .newMember(
-                        NewNodeSetup.nextNameAt(site, settings.federation().members()),
+                        NewNodeSetup.nextNameAt(site, settings.federation().members(), List.of()),
                         site,
                         clusterState.nodes().size());
         List<Path> configs = clusterState.nodes().stream()

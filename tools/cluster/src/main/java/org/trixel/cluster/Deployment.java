@@ -131,7 +131,10 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             AccessToken token = readToken(folder.resolve(model.self().site() + ".env"));
             HostAndPort address =
                     HostsFile.address(host, port.orElse(model.self().port()));
-            String name = NewNodeSetup.nextNameAt(site, model.members().all());
+            // A folder that was restored lacks the later names, whose keys may still be good.
+            List<String> spent =
+                    JoinedNames.of(NodeConfig.read(configs.getFirst()).credentials());
+            String name = NewNodeSetup.nextNameAt(site, model.members().all(), spent);
             Member newcomer = new Member(name, site, address.getHost(), address.getPort(), address.getPort() + 1);
             Path own = folder.resolve(newcomer.name());
             NodeConfig config = model.forNewcomer(

@@ -2,6 +2,7 @@ package org.trixel.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,7 +21,7 @@ final class NewNodeSetup {
     private NewNodeSetup() {}
 
     /** @param everyone all that were ever members, since a name is not used twice */
-    static String nextNameAt(String site, List<Member> everyone) {
+    static String nextNameAt(String site, List<Member> everyone, Collection<String> spent) {
         if (!site.matches("[A-Za-z][\\w-]*")
                 || everyone.stream().anyMatch(member -> member.name().equals(site))) {
             throw new TrixelException(
@@ -34,7 +35,7 @@ final class NewNodeSetup {
                 .collect(Collectors.toSet());
         return IntStream.iterate(1, number -> number + 1)
                 .mapToObj(number -> site + "-" + number)
-                .filter(name -> !taken.contains(name))
+                .filter(name -> !taken.contains(name) && !spent.contains(name))
                 .findFirst()
                 .orElseThrow();
     }

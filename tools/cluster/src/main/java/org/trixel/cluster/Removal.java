@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.client.TrixelClient;
@@ -29,7 +32,7 @@ import org.trixel.protocol.v1.NodeStatus;
 /**
  * Removes nodes and revokes their keys, from the operator's folder. The catalog records the removal first, since a
  * signature cannot be taken back. Then the authority signs it, and each remaining member is given that directly, so that
- * no node answers for another. Every step may be repeated.
+ * no node answers for another. A node that never joined has only its key revoked. Every step may be repeated.
  */
 public final class Removal {
     /** Names the operator's folder to commands that are not given it. */
@@ -72,9 +75,18 @@ public final class Removal {
         // First, since the client may know no node but those that are about to stop.
         Set<String> lacking =
                 new ConcurrentSkipListSet<>(namesOf(client.status().getNodesList()));
-        List<String> removed = namesOf(client.members().remove(names));
         try {
-            checkWereNamed(removed, names, configs());
+            Map<String, String> strangers = neverJoined(client, names, lacking);
+            List<String> known = names.stream()
+                    .filter(name -> !strangers.containsKey(name)
+                            && (!strangers.containsValue(name)
+                                    || client.members().knows(name)))
+                    .toList();
+            List<String> left =
+                    known.isEmpty() ? List.of() : namesOf(client.members().remove(known));
+            checkWereNamed(left, names, configs());
+            List<String> removed =
+                    Stream.concat(left.stream(), strangers.keySet().stream()).toList();
             List<String> revocations = removed.stream().map(authority::revoke).toList();
             if (cluster.isPresent()) {
                 for (NodeConfig node : configs()) {
@@ -91,6 +103,20 @@ public final class Removal {
                             ErrorCode.IO_FAILURE, "The removal is not complete, since %s cannot be used: %s", folder, e)
                     .causedBy(e);
         }
+    }
+
+    /** The named nodes that were given a key, and that the catalog has never had, with their sites where those are known. */
+    private Map<String, String> neverJoined(TrixelClient client, List<String> names, Set<String> members)
+            throws IOException {
+        List<NodeConfig> configs = configs();
+        Map<String, String> issued = new TreeMap<>();
+        JoinedNames.of(configs.getFirst().credentials()).forEach(name -> issued.put(name, ""));
+        configs.forEach(config -> config.members().joined().forEach(node -> issued.put(node.name(), node.site())));
+        issued.entrySet()
+                .removeIf(node -> !(names.contains(node.getKey()) || names.contains(node.getValue()))
+                        || members.contains(node.getKey())
+                        || client.members().knows(node.getKey()));
+        return issued;
     }
 
     /** The answer may have come from the very node whose key is not trusted. */

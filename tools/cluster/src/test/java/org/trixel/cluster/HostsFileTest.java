@@ -82,8 +82,9 @@ class HostsFileTest {
     @Test
     void aNodeCannotJoinAtASecondSpellingOfASite() {
         List<Member> members = read("oslo a");
-        assertThat(NewNodeSetup.nextNameAt("oslo", members)).isEqualTo("oslo-2");
-        assertThatThrownBy(() -> NewNodeSetup.nextNameAt("Oslo", members)).hasMessageContaining("'oslo'");
+        assertThat(NewNodeSetup.nextNameAt("oslo", members, List.of())).isEqualTo("oslo-2");
+        assertThatThrownBy(() -> NewNodeSetup.nextNameAt("Oslo", members, List.of()))
+                .hasMessageContaining("'oslo'");
     }
 
     private static List<Member> read(String text) {

@@ -172,6 +172,7 @@ final class DiskTrust {
 
     private boolean isAccountedFor(String name) {
         return node.federation().find(name).isPresent()
+                || node.revocations().contains(name)
                 || node.known().stream()
                         .anyMatch(member ->
                                 member.name().equals(name) && (noFurther.contains(member) || isDisplaced(member)));
