@@ -1,6 +1,7 @@
 """An export has a dataset's very cells, and ingests again, into that dataset or a new one."""
 
 import shutil
+from pathlib import Path
 
 import netCDF4
 import numpy as np
@@ -152,3 +153,23 @@ def test_a_part_of_a_granule_replaces_no_other_cells(mirror, tmp_path):
     assert "--replace" in cluster.call("ingest", "parts", *south).failed(2)
     cluster.json("ingest", "parts", *(shutil.move(part, f"{part}.south.nc") for part in south))
     assert cells_of("parts") == 4
+
+
+def test_an_export_leaves_that_of_another_dataset_of_its_name(mirror, tmp_path):
+    cluster, file = mirror.cluster, write_grid(tmp_path / "twin.nc", LAT, LON, [0], {"x": X[None]})
+
+    def export_anew():
+        cluster.json("dataset", "create", "twin", like=file)
+        cluster.json("ingest", "twin", file)
+        outcome = cluster.call("export", "twin", "-o", tmp_path / "out", json=True)
+        cluster.json("dataset", "drop", "twin", yes=True)
+        return outcome
+
+    (first,) = map(Path, export_anew().json()["files"])
+    as_written = first.read_bytes()
+    assert "another dataset of this name" in export_anew().failed(2)
+    assert first.read_bytes() == as_written
+
+    own = cluster.env()["TRIXEL_TOKEN"][:16].encode()
+    first.write_bytes(as_written.replace(own, b"0" * 16).replace(b'"generation":0', b'"generation":2'))
+    assert "another dataset of this name" in export_anew().failed(2)

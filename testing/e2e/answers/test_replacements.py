@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness import grib
-from harness.files import write_swath
+from harness.files import write_grid, write_swath
 from harness.mirror import each_of
 from trixel_reference import Refused
 
@@ -35,11 +35,12 @@ def test_a_granule_replaces_only_one_whose_times_it_meets(mirror, tmp_path):
         return write_swath(path, [lat, lat + 1], [1, 2], [first, last], values, units=MILLISECONDS)
 
     mirror.load("track", granule(1, 0, 10**9, "long.nc"), granule(2, 100, 200))
-    for namesake in granule(4, 201, 300), granule(8, 0, 99), granule(16, 100, 200, lat=np.nan):
+    sharing_an_end = granule(5, 200, 300), granule(6, 0, 105)
+    for namesake in granule(4, 201, 300), granule(8, 0, 99), granule(16, 100, 200, lat=np.nan), *sharing_an_end:
         assert "--replace" in refusal(mirror, "track", granule(32, 0, 1, "other.nc"), namesake)
     assert total(mirror, "track", "v") == 3
 
-    mirror.ingest("track", granule(64, 200, 300))
+    mirror.ingest("track", granule(64, 180, 300))
     mirror.ingest("track", granule(128, 150, 200))
     later = granule(256, 201, 300)
     assert "--replace" in refusal(mirror, "track", later)
@@ -48,6 +49,20 @@ def test_a_granule_replaces_only_one_whose_times_it_meets(mirror, tmp_path):
     assert total(mirror, "track", "v") == 1 + 128 + 256
     mirror.ingest("track", later, replace=True)
     assert total(mirror, "track", "v") == 1 + 256 + 256
+
+
+def test_a_step_replaces_only_one_of_about_its_length(mirror, tmp_path):
+    def step(value, hours):
+        values = {"v": np.full((1, 2, 2), value / 4)}
+        return write_grid(tmp_path / f"{value}.nc", [0, 1], [0, 1], [0], values, bounds=[[0, hours]])
+
+    mirror.load("spans", step(1, 24))
+    for other in step(2, 31 * 24), step(4, 6):
+        assert "--replace" in refusal(mirror, "spans", other)
+    mirror.ingest("spans", step(8, 25))
+    assert total(mirror, "spans", "v") == 8
+    mirror.ingest("spans", step(16, 6), replace=True)
+    assert total(mirror, "spans", "v") == 16
 
 
 def test_a_grib_field_is_replaced_only_by_the_same_quantity(mirror, tmp_path):

@@ -28,7 +28,11 @@ class Unit:
     def is_namesake_of(self, stored: "Unit") -> bool:
         if not isinstance(self.key, str) or not len(stored.positions):
             return False
-        return not len(self.positions) or self.span[1] < stored.span[0] or stored.span[1] < self.span[0]
+        if not len(self.positions):
+            return True
+        (first, last), (stored_first, stored_last) = self.span, stored.span
+        common = min(last, stored_last) - max(first, stored_first) + 1
+        return 10 * common < min(last - first, stored_last - stored_first) + 1
 
 
 @dataclass

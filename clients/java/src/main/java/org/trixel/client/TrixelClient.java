@@ -303,6 +303,7 @@ public final class TrixelClient implements AutoCloseable {
             Optional<SnapshotName> snapshot,
             CellSink sink,
             ProgressListener progress) {
+        token.ifPresent(own -> sink.comesFrom(own.authority().substring(0, 16)));
         return new ExportDownload(nodes, timeout, window, sink).run(dataset, snapshot, progress);
     }
 

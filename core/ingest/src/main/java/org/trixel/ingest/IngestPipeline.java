@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -194,6 +195,15 @@ public final class IngestPipeline implements AutoCloseable {
                 action.accept(name, Optional.ofNullable(granuleTimes.get(unit)));
             }
         }
+    }
+
+    /** Its steps that have bounds. Call {@link #finish} first. */
+    public Stream<IngestUnit.Step> boundedSteps() {
+        return cutter.units().stream()
+                .flatMap(unit ->
+                        unit instanceof IngestUnit.Step step && step.bounds().length() > 0
+                                ? Stream.of(step)
+                                : Stream.empty());
     }
 
     /** A manifest of nothing but all its units, and their descriptions. Call {@link #finish} first. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 
@@ -17,6 +18,7 @@ import org.trixel.model.dataset.Variable;
  * What a dataset knows of its cells and CF cannot say exactly. An exported file has it as JSON in a global attribute, so
  * that it fits its dataset again and raises no doubt. The components' names are the keys there, and must not change.
  *
+ * @param federation the digits that its tokens begin with; empty if unknown, and before release 0.5
  * @param window the {@code CellWindow} to which a granule was cut, as text; empty if it is whole, and before release 0.5
  * @param extent likewise, the part of that window whose times the granule's cells span
  * @param file the name that it was written under, which stands for that of its {@code granule}, if it is one
@@ -28,6 +30,7 @@ import org.trixel.model.dataset.Variable;
  */
 public record ExportNote(
         String dataset,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String federation,
         @JsonSetter(nulls = Nulls.AS_EMPTY) String window,
         @JsonSetter(nulls = Nulls.AS_EMPTY) String extent,
         String file,
@@ -42,8 +45,6 @@ public record ExportNote(
 
     /** The global attribute with the constants of the dataset's reading, if it has any. */
     public static final String CONSTANTS = "trixel_constants";
-
-    private static final Pattern EXTENT = Pattern.compile("\"extent\":\"([-0-9 ]*)\"");
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -106,12 +107,24 @@ public record ExportNote(
 
     /** The {@code extent} in a text that has the beginning of a note's JSON. */
     public static String extentIn(String head) {
-        Matcher extent = EXTENT.matcher(head);
-        return extent.find() ? extent.group(1) : "";
+        return valueIn(head, "extent");
+    }
+
+    /** Whether a text has the beginning of the note of a dataset's export, as far as that tells it from its namesakes. */
+    public static boolean beginsIn(String head, String federation, DatasetId dataset) {
+        String itsFederation = valueIn(head, "federation");
+        return head.contains(openingOf(dataset.name()))
+                && (federation.isEmpty() || itsFederation.isEmpty() || itsFederation.equals(federation))
+                && List.of("", String.valueOf(dataset.generation())).contains(valueIn(head, "generation"));
     }
 
     /** How the JSON of each of a dataset's files begins. */
     public static String openingOf(String dataset) {
         return "{\"dataset\":\"%s\"".formatted(dataset);
+    }
+
+    private static String valueIn(String head, String key) {
+        Matcher value = Pattern.compile("\"" + key + "\":\"?([-0-9a-f ]*)").matcher(head);
+        return value.find() ? value.group(1) : "";
     }
 }

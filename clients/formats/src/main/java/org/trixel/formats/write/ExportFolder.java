@@ -40,6 +40,7 @@ public final class ExportFolder implements CellSink, AutoCloseable {
     private final long maxFixedBytes;
     private final StagingFolder staging;
     private final Set<String> names = new ConcurrentSkipListSet<>();
+    private volatile String federation = "";
 
     ExportFolder(Path folder, long maxFixedBytes) {
         this.folder = folder;
@@ -83,6 +84,11 @@ public final class ExportFolder implements CellSink, AutoCloseable {
     }
 
     @Override
+    public void comesFrom(String fingerprint) {
+        federation = fingerprint;
+    }
+
+    @Override
     public Path scratch() {
         return staging.scratch();
     }
@@ -93,7 +99,8 @@ public final class ExportFolder implements CellSink, AutoCloseable {
             String name = nameBesideOtherParts(nameOf(dataset, layout.units().getFirst()), dataset, layout.window());
             names.add(name);
             Path path = Files.createFile(staging.output().resolve(name));
-            return ExportFile.create(path, new ExportHeader(dataset, snapshot, layout, name), maxFixedBytes);
+            return ExportFile.create(
+                    path, new ExportHeader(federation, dataset, snapshot, layout, name), maxFixedBytes);
         } catch (IOException e) {
             throw failure(e);
         }
@@ -147,11 +154,12 @@ public final class ExportFolder implements CellSink, AutoCloseable {
         return other;
     }
 
-    private static void checkReplaceable(Path file, Dataset dataset) throws IOException {
-        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !isExportOf(file, dataset.name())) {
+    private void checkReplaceable(Path file, Dataset dataset) throws IOException {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
+                && !(Files.isRegularFile(file) && ExportNote.beginsIn(headOf(file), federation, dataset.id()))) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "'%s' exists and is no export of dataset '%s', so it will not be replaced. Choose another folder.",
+                    "'%s' exists and is no export of dataset '%s', or is that of another dataset of this name, so it will not be replaced. Choose another folder.",
                     file,
                     dataset.name());
         }

@@ -75,13 +75,15 @@ final class ExportHeader {
     /** The names of the entries for {@code latitude}, {@code longitude} and any {@code time}. */
     final Map<String, String> coordinates = new LinkedHashMap<>();
 
+    private final String federation;
     private final SnapshotName snapshot;
     private final String file;
     private final Set<String> taken = new HashSet<>();
     private final List<String> variableNames;
     private final Map<Variable.Dimension, Axis> levels = new HashMap<>();
 
-    ExportHeader(Dataset dataset, SnapshotName snapshot, CellSink.Layout layout, String file) {
+    ExportHeader(String federation, Dataset dataset, SnapshotName snapshot, CellSink.Layout layout, String file) {
+        this.federation = federation;
         this.dataset = dataset;
         this.snapshot = snapshot;
         this.layout = layout;
@@ -106,6 +108,7 @@ final class ExportHeader {
         Schema schema = dataset.schema();
         var note = new ExportNote(
                 dataset.name(),
+                federation,
                 layout.window().text(),
                 layout.extent().text(),
                 file,

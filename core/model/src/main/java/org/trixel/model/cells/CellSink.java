@@ -10,6 +10,9 @@ public interface CellSink {
     /** A folder for temporary files, on a disk with room for the cells. */
     Path scratch();
 
+    /** Called first, if the client knows a fingerprint that tells the cells' federation from others. */
+    default void comesFrom(String federation) {}
+
     Sheet create(Dataset dataset, SnapshotName snapshot, Layout layout);
 
     /** Called once, last, and only if every sheet is whole. */

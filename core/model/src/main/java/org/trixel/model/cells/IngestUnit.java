@@ -2,6 +2,7 @@ package org.trixel.model.cells;
 
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 
@@ -50,5 +51,18 @@ public sealed interface IngestUnit {
     }
 
     /** One file of a swath, known by its base name. */
-    record Granule(String name) implements IngestUnit {}
+    record Granule(String name) implements IngestUnit {
+        /**
+         * Whether a file of a stored granule's name may hold the same cells anew, by the spans of their times. A reprocessed
+         * one may begin a little later. But the next one may share an end with it, or a few scans.
+         *
+         * @param times empty if it has no cell
+         */
+        public static boolean mayBeNewEdition(TimeRange stored, Optional<TimeRange> times) {
+            return times.filter(stored::overlaps)
+                    .filter(own -> own.intersection(stored).length()
+                            >= Math.ceilDiv(Math.min(own.length(), stored.length()), 10))
+                    .isPresent();
+        }
+    }
 }

@@ -102,12 +102,20 @@ public final class IngestRegistry {
      * keeps the last few batches that it read, since a batch may have thousands of granules.
      */
     public Function<String, Optional<TimeRange>> timesOfGranules(DatasetId dataset) {
+        return timesOfUnits().compose(CatalogTable.UNITS.key.and(dataset)::and);
+    }
+
+    /** Likewise, the span of the stamp and the bounds of a step that has bounds. */
+    public Function<Long, Optional<TimeRange>> timesOfSteps(DatasetId dataset) {
+        return timesOfUnits().compose(CatalogTable.UNITS.key.and(dataset)::and);
+    }
+
+    private Function<StoreKey, Optional<TimeRange>> timesOfUnits() {
         LoadingCache<List<Long>, Optional<BatchRecord>> batches = CacheBuilder.newBuilder()
                 .maximumSize(16)
                 .build(CacheLoader.from(key -> record(key.getFirst(), key.getLast())));
-        return granule -> timesOf(
-                CatalogTable.UNITS.key.and(dataset).and(granule),
-                place -> batches.getUnchecked(List.of(place.getSerial(), (long) place.getBatch())));
+        return unit ->
+                timesOf(unit, place -> batches.getUnchecked(List.of(place.getSerial(), (long) place.getBatch())));
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -18,13 +19,18 @@ import org.trixel.protocol.v1.IngestManifest;
 
 /**
  * Refuses a unit that would replace one with which it may share only its time or name: one whose file described itself
- * otherwise, or a granule whose times it does not meet. Some products give all their files one base name, and tell them
+ * otherwise, a step of quite another length, or a granule of other times. Some products give all their files one base name, and tell them
  * apart by folder.
  *
  * <p>It reads this node's replica of the catalog, which may be behind. That loses nothing: a commit that would replace
  * anything newer than the version seen before the check is a write conflict, and is checked again.
  */
-record NamesakeCheck(Catalog catalog, Dataset dataset, Granules granules, Supplier<Stream<IngestManifest>> manifests) {
+record NamesakeCheck(
+        Catalog catalog,
+        Dataset dataset,
+        Granules granules,
+        Supplier<Stream<IngestUnit.Step>> boundedSteps,
+        Supplier<Stream<IngestManifest>> manifests) {
     interface Granules {
         /** Gives each granule's name, and the span of its cells' times if it has any. */
         void forEach(BiConsumer<String, Optional<TimeRange>> action);
@@ -52,7 +58,30 @@ record NamesakeCheck(Catalog catalog, Dataset dataset, Granules granules, Suppli
                 .or(() -> manifests
                         .get()
                         .flatMap(manifest -> descriptions.refusalOf(manifest).stream())
-                        .findFirst());
+                        .findFirst())
+                .or(this::refusalOfSteps);
+    }
+
+    /** Months differ a little, but a month is no new edition of its first day. */
+    private Optional<TrixelException> refusalOfSteps() {
+        Function<Long, Optional<TimeRange>> storedTimes = catalog.ingests().timesOfSteps(dataset.id());
+        return boundedSteps
+                .get()
+                .flatMap(step -> storedTimes
+                        .apply(step.time())
+                        .filter(stored -> stored.length() > 2 * step.span().length()
+                                || step.span().length() > 2 * stored.length())
+                        .map(stored -> new TrixelException(
+                                ErrorCode.SCHEMA_MISMATCH,
+                                "Dataset '%s' already has the step %s, with %s, and the new one has %s."
+                                        + " Nothing was ingested. Give steps of another length a dataset of their own. To"
+                                        + " discard what is stored, add --replace.",
+                                dataset.name(),
+                                dataset.schema().calendar().format(step.time()),
+                                describe(stored),
+                                describe(step.span())))
+                        .stream())
+                .findFirst();
     }
 
     private TrixelException refusalOf(Namesake namesake) {
@@ -72,7 +101,7 @@ record NamesakeCheck(Catalog catalog, Dataset dataset, Granules granules, Suppli
         List<Namesake> found = new ArrayList<>();
         granules.forEach((name, times) -> storedTimes
                 .apply(name)
-                .filter(stored -> times.filter(stored::overlaps).isEmpty())
+                .filter(stored -> !IngestUnit.Granule.mayBeNewEdition(stored, times))
                 .ifPresent(stored -> found.add(new Namesake(name, times, stored))));
         return found;
     }

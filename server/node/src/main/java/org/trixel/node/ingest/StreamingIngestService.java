@@ -263,7 +263,11 @@ final class StreamingIngestService {
             Optional<NamesakeCheck> namesakes = start.getReplace()
                     ? Optional.empty()
                     : Optional.of(new NamesakeCheck(
-                            catalog, dataset, pipeline::forEachGranule, () -> Stream.of(pipeline.units())));
+                            catalog,
+                            dataset,
+                            pipeline::forEachGranule,
+                            pipeline::boundedSteps,
+                            () -> Stream.of(pipeline.units())));
             return ending.run(requests, pipeline, namesakes);
         } finally {
             LOG.atLevel(calls.stages().hasTakenOver(SLOW) ? Level.INFO : Level.DEBUG)

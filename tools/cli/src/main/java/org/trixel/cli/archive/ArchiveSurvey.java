@@ -27,6 +27,7 @@ import org.trixel.client.Namesakes;
 import org.trixel.formats.read.FileFingerprint;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.CellWindow;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Geometry;
@@ -230,10 +231,11 @@ final class ArchiveSurvey {
                     .formatted(later.experiment().name(), earlier.experiment().name()));
         }
         if (timesOf(earlier)
-                .filter(times -> timesOf(later).filter(times::overlaps).isEmpty())
+                .filter(times -> !IngestUnit.Granule.mayBeNewEdition(times, timesOf(later)))
                 .isPresent()) {
-            return Optional.of("their times do not meet. To keep both, rename one, or ingest a link to it under another"
-                    + " name. To discard the earlier one, add --replace");
+            return Optional.of(
+                    "their times do not meet, or hardly. To keep both, rename one, or ingest a link to it under another"
+                            + " name. To discard the earlier one, add --replace");
         }
         if (timesOf(earlier)
                 .map(windowOf(earlier)::during)
