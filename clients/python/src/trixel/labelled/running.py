@@ -5,6 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 
 from trixel import times
@@ -16,14 +17,15 @@ from trixel.labelled.methods import node_of
 from trixel.labelled.sources import nodes_in
 from trixel.lazy import evaluation, graph, plans, tables
 from trixel.lazy.evaluation import Run
-from trixel.lazy.graph import Node, Reduced, View
+from trixel.lazy.graph import Node, Reduced, Values, View
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import CURVED, GRID, Placed, used, wrapped
 from trixel.query.area import MICRO
 from trixel.query.compiler import named_entries
 from trixel.query.expression import NULL, Expression, Level, Number, Text, call, rewrite
-from trixel.query.frames import CYCLES, Classes, Reduction, public_name
+from trixel.query.frames import CYCLES, MAP, Classes, Reduction, public_name
 from trixel.query.model import Query
+from trixel.query.selection import labels_of
 
 
 def computed(plain: Any, max_bytes: int) -> Any:
@@ -68,7 +70,8 @@ class OneJob:
         self._arrays = dict(plain.data_vars) if isinstance(plain, xr.Dataset) else {plain.name or "value": plain}
         if not (catalog := plans.catalog_of(*nodes_in(plain))):
             raise bad_job("These values are in memory already, so no job gives them. Use store.ingest to store them.")
-        self._catalog, lowering = catalog, Lowering(PinnedCoverage(catalog), is_last_resort=True)
+        self._catalog = catalog
+        lowering = Lowering(PinnedCoverage(catalog), is_last_resort=True, singles=_singles(plain))
         self._nodes = {name: _as_reduced(node_of(each)) for name, each in self._arrays.items()}
         try:
             self._placed = {name: lowering.placed(each) for name, each in self._nodes.items()}
@@ -109,6 +112,30 @@ def _as_reduced(node: Node) -> Node:
     return node if isinstance(node, View) and isinstance(node.source, Reduced) else graph.each_alone(node)
 
 
+def _singles(plain: Any) -> dict[str, float]:
+    """A job's label for each dimension of length 1."""
+    names = [str(name) for name in plain.indexes if plain.sizes.get(name) == 1]
+    return {name: own.item() for name in names if (own := _in_jobs_terms(plain, name)) is not None}
+
+
+def _in_jobs_terms(plain: Any, name: str) -> Values | None:
+    """Its labels along a dimension, as `Placed` has them. None unless a job can have such."""
+    own: Values = plain[name].values.ravel()
+    if name == "time":
+        return (
+            times.millis_of(own).astype(float) if all(isinstance(each, times.DATE_TYPES[1:]) for each in own) else None
+        )
+    if name in MAP:
+        microdegrees = (own.astype(float) * MICRO).round() if own.dtype.kind in "iuf" else None
+        return wrapped(microdegrees) if name == "lon" and microdegrees is not None else microdegrees
+    for source in plans.sources_of(*nodes_in(plain)):
+        if source.placed and (level := source.placed.query.levels().get(name)):
+            known = pd.Index(labels_of(level))
+            if known.is_unique and ((places := known.get_indexer(pd.Index(own))) >= 0).all():
+                return np.array(level.values, float)[places]
+    return own.astype(float) if own.dtype.kind in "iuf" else None
+
+
 def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
     """Its loops and classes take the names of xarray's dimensions, and its classes their labels too."""
     frame, names, along = placed.query.frame, {}, {}
@@ -117,6 +144,7 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
     for name, labels in placed.labels.items():
         axes = graph.varying(labels)
         dim = along[name] = str(array.dims[axes[0]]) if len(axes) == 1 else public_name(name)
+        own = _in_jobs_terms(array, dim) if dim in array.coords else None
         if len(axes) > 1 or dim not in array.coords and dim not in array.dims:
             is_same = False
         elif (name, dim, frame.time) == ("time", "year", "year"):
@@ -126,11 +154,8 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
         elif name in CURVED and placed.is_curved:
             is_same = dim == CURVED[name] and np.array_equal(labels.ravel(), placed.domain[name])
         elif name in placed.domain:
-            own = array[dim].values
-            is_same = dim == name and labels.size == len(placed.domain[name])
-            if is_same:
-                own = times.millis_of(own) if name == "time" else (own * MICRO).round()
-                is_same = np.array_equal(wrapped(own.ravel()) if name == "lon" else own.ravel(), labels.ravel())
+            is_each_once = labels.size == len(used(labels)) == len(placed.domain[name])
+            is_same = dim == name and is_each_once and own is not None and np.array_equal(own, labels.ravel())
         elif name in CYCLES:
             is_same = dim == public_name(name) and np.array_equal(array[dim].values.ravel(), labels.ravel())
         elif name in classes:
@@ -143,11 +168,15 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
                 classes[name] = Classes(dim, call("if", is_member, of, NULL), "values", tuple(own.tolist()))
         else:
             level = next(each for each in placed.query.kept() if each.dimension == name)
-            names[name], is_same = dim, np.array_equal(level.values, array[dim].values.ravel())
+            names[name], is_same = dim, np.array_equal(level.values, array[dim].values if own is None else own)
         if not is_same or (name in classes or name in names) and dim in GRID:
             raise _unlabelled(dim)
-    if placed.gaps is not None or any(length > 1 and dim not in along.values() for dim, length in array.sizes.items()):
+    if placed.gaps is not None:
         raise _unlabelled("every cell")
+    for dim in (str(each) for each in array.dims if each not in along.values()):
+        if dim in GRID or array.sizes[dim] > 1 or array[dim].dtype.kind not in "iuf":
+            raise _unlabelled(dim)
+        classes[dim] = Classes(dim, Number(label := float(array[dim].item())), "values", (label,))
 
     def renamed(node: Expression) -> Expression:
         return replace(node, dimension=names.get(node.dimension, node.dimension)) if isinstance(node, Level) else node

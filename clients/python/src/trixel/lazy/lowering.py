@@ -4,6 +4,7 @@ A reduction becomes a job that visits the cells of one of its views, the *driver
 no time, `lat` or `lon` are loops. Other reductions are stages, and local arrays are formulas of the coordinates.
 """
 
+from collections.abc import Mapping
 from dataclasses import replace
 from functools import reduce
 
@@ -66,10 +67,16 @@ class _LargeTableError(LackingError):
 
 
 class Lowering:
-    """If it `is_last_resort`, it also writes jobs whose work grows as the square of a long axis."""
+    """If it `is_last_resort`, it also writes jobs whose work grows as the square of a long axis.
 
-    def __init__(self, coverage: PinnedCoverage, *, is_last_resort: bool = False) -> None:
-        self.coverage, self._is_last_resort = coverage, is_last_resort
+    A compact array cannot show along which axis of length 1 a label lies. So `singles` has the label of each dimension
+    that is to be kept, wherever a job visits no other.
+    """
+
+    def __init__(
+        self, coverage: PinnedCoverage, *, is_last_resort: bool = False, singles: Mapping[str, float] | None = None
+    ) -> None:
+        self.coverage, self._is_last_resort, self.singles = coverage, is_last_resort, singles or {}
         self._known: dict[Node, Placed | LackingError] = {}
         self._fused: dict[Node, Placed | None] = {}
 
@@ -357,7 +364,8 @@ class _Job:
             labels = placed.labels[node.dimension]
             found = self._table(labels, ~np.isnan(labels))
             if isinstance(found, Number):
-                return node.single(found.value)
+                is_kept = self._lowering.singles.get(node.dimension) == found.value and not link.join
+                return replace(node, values=(found.value,)) if is_kept else node.single(found.value)
             # A bare loop picks by what its numbers mean in every dataset that it is used for.
             is_plain = not isinstance(found, Level) or (
                 not link.join and placed.query.frame == self._driver.placed.query.frame
@@ -395,6 +403,8 @@ class _Job:
     def placed(self) -> Placed:
         node, driver, source = self._node, self._driver, self._cells.source
         kept = [name for axis in node.kept for name in self._dimensions.get(axis, [])]
+        singles = [name for name, each in driver.labels.items() if self._is_single(name, each) and name not in kept]
+        kept += singles
         space = [name for name in MAP if name in kept]
         if len(space) == 1 and source.shape.is_curvilinear:
             raise LackingError(node)
@@ -406,6 +416,7 @@ class _Job:
             for own, axis in enumerate(node.kept)
             for name in self._dimensions.get(axis, [])
         }
+        labels |= {name: driver.labels[name].reshape((1,) * ndim) for name in singles}
         placed = driver.placed._replace(labels=labels, domain={name: self._domain[name] for name in kept}, gaps=None)
         placed = placed if "time" in kept else placed._replace(end=None, may_move=False)
         if holes := [np.isnan(each) for each in labels.values() if np.isnan(each).any()]:
@@ -455,7 +466,13 @@ class _Job:
         for axis, loop in self._loops.items():
             if loop in query.kept():
                 labels[loop.dimension] = along(np.array(loop.values, float), node.kept.index(axis), ndim)
+        for level in query.kept():
+            labels.setdefault(level.dimension, np.full((1,) * ndim, level.values[0], float))
         return placed._replace(query=query)
+
+    def _is_single(self, name: str, labels: Values) -> bool:
+        is_curved = name in MAP and self._driver.placed.is_curved
+        return labels.size == 1 and labels.item() == self._lowering.singles.get(name) and not is_curved
 
     def _is_in_a_group(self, key: Key) -> list[Expression]:
         assert isinstance(key.codes, Local)
