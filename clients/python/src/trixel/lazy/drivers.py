@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from trixel.lazy import graph, nearest
+from trixel.lazy.clocks import Clock
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Values, View, varying
 from trixel.lazy.places import GRID, Placed, Source, are_alike, positions_in, used
 from trixel.query.area import TURN
@@ -107,7 +108,8 @@ class Link(NamedTuple):
     unfit: frozenset[str] | None = None
 
 
-def link(placed: Placed, driver: Driver, coverage: Coverage) -> Link:
+def link(placed: Placed, driver: Driver, coverage: Coverage, clock: Clock, *, is_apart: bool) -> Link:
+    """`clock` is the job's. A view that `is_apart` has another, which reading it from the driver would mix in."""
     cells, query = placed.query.on_cells()
     home, (entry,) = driver.placed, query.entries.values()
     own = home.query.on_cells()[0].source
@@ -118,7 +120,7 @@ def link(placed: Placed, driver: Driver, coverage: Coverage) -> Link:
             unfit.add(name)
         elif _agree(placed.labels[name], driver.labels[name]):
             pass
-        elif name == "time" and _holds(placed, driver):
+        elif name == "time" and _holds(placed, clock(driver.labels[name])):
             within = True
         elif (offset := _offset(placed, driver, name)) is not None:
             offsets[name] = offset
@@ -135,7 +137,8 @@ def link(placed: Placed, driver: Driver, coverage: Coverage) -> Link:
     if unfit:
         join = nearest.join_of(placed, home, driver.labels, coverage)
         return Link(join) if join else Link(unfit=frozenset(unfit))
-    if cells.source == own and not offsets and not within:
+    is_joined = isinstance(entry, Variable) and entry.join
+    if cells.source == own and not offsets and not within and (is_joined or not is_apart):
         return Link(None, lag)
     if not isinstance(entry, Variable) or entry.join:
         return Link(unfit=frozenset())
@@ -150,17 +153,13 @@ def _agree(one: Values, other: Values) -> bool:
     return are_alike(one, other) and bool(((one == other) | np.isnan(one) | np.isnan(other)).all())
 
 
-def _holds(placed: Placed, driver: Driver) -> bool:
-    """Whether each visit's partner is the period that holds it."""
-    stamps, starts = driver.labels["time"], placed.domain["time"]
-    if (
-        placed.end is None
-        or driver.placed.may_move
-        or not starts[0] <= np.nanmin(stamps) <= np.nanmax(stamps) < placed.end
-    ):
+def _holds(placed: Placed, times: Values) -> bool:
+    """Whether the partner of the visit at each of these times is the period that holds it."""
+    starts = placed.domain["time"]
+    if placed.end is None or not starts[0] <= np.nanmin(times) <= np.nanmax(times) < placed.end:
         return False
     return _agree(
-        placed.labels["time"], np.where(np.isnan(stamps), np.nan, starts[starts.searchsorted(stamps, "right") - 1])
+        placed.labels["time"], np.where(np.isnan(times), np.nan, starts[starts.searchsorted(times, "right") - 1])
     )
 
 

@@ -17,9 +17,10 @@ from trixel.lazy import graph, in_numpy
 from trixel.lazy.graph import Index, Node, Reduced, Values, View
 from trixel.lazy.lowering import Lowering
 from trixel.lazy.places import CURVED, Placed, Source, positions_in, reads_cells, wrapped
-from trixel.lazy.plans import Plan
+from trixel.lazy.plans import Plan, sources_of
 from trixel.query.area import MICRO
-from trixel.query.frames import public_name
+from trixel.query.expression import walk
+from trixel.query.frames import CYCLES, Join, Reduction, Variable, public_name
 from trixel.query.model import Query
 
 
@@ -82,11 +83,20 @@ def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Valu
 
 
 def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current: Run) -> dict[Node, Values]:
-    # A shift has no partner at one end, say, and the user asked for no match.
     limit, shows_id = max(current.max_bytes, MAX_BYTES), current is run.get()
-    result = as_in_numpy(catalog, query, limit, finish=lambda result: result, warns=False, shows_id=shows_id)
+    # A shift has no partner at one end, say, which is no cause for a warning.
+    warns = not _matches_in(query).isdisjoint(
+        each for source in sources_of(*nodes) if source.placed for each in _matches_in(source.placed.query)
+    )
+    result = as_in_numpy(catalog, query, limit, finish=lambda result: result, warns=warns, shows_id=shows_id)
     current.attributes.append(result.attrs)
     return {node: at_places(result[f"value{n}"], node, placed) for n, (node, placed) in enumerate(nodes.items())}
+
+
+def _matches_in(query: Query) -> set[Join]:
+    classes = query.frame.classes if isinstance(query.frame, Reduction) else ()
+    nodes = walk(*query.entries.values(), *(each.of for each in classes))
+    return {each.join for each in nodes if isinstance(each, Variable) and each.join}
 
 
 def at_places(result: xr.DataArray, node: Node, placed: Placed) -> Values:
@@ -99,10 +109,14 @@ def at_places(result: xr.DataArray, node: Node, placed: Placed) -> Values:
             .assign_coords(numbers)
             .swap_dims({each: name for name, each in CURVED.items()})
         )
-    for name in result.dims:
-        own = result[name].values
+    levels = placed.query.levels()
+    for name in map(str, result.dims):
+        # The result has a level's labels, which may be text or dates, in the order of its numbers.
+        level = levels.get(name)
+        own = np.array(level.values) if level and level.dimension not in CYCLES else result[name].values
+        assert len(own) == result.sizes[name], name
         own = times.millis_of(own) if name == "time" else (own * MICRO).round() if name in ("lat", "lon") else own
-        wanted = labels.pop(str(name), np.asarray(own[:1], float).reshape((1,) * len(node.shape)))
+        wanted = labels.pop(name, np.asarray(own[:1], float).reshape((1,) * len(node.shape)))
         found = positions_in(wrapped(own) if name == "lon" else own.astype(float), wanted)
         if (np.isnan(found) & ~np.isnan(wanted)).any():
             raise AssertionError(f"The job's result lacks a label of '{name}': {json.dumps(result.attrs)}")

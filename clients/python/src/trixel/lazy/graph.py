@@ -65,10 +65,21 @@ class Local(Node):
     values: Values
 
 
+class Slice(NamedTuple):
+    """The ends that the user gave: milliseconds without the last, or microdegrees. None is an omitted one."""
+
+    name: str
+    low: int | None
+    high: int | None
+
+
 @dataclass(frozen=True, eq=False)
 class View(Node):
+    """It was selected by `slices`, whose ends may lie beyond its first and last cells. They change no value."""
+
     source: Node
     index: Index
+    slices: frozenset[Slice] = frozenset()
 
     @property
     def inputs(self) -> tuple[Node, ...]:
@@ -115,10 +126,14 @@ class Windowed(Step):
 
 
 class Key(NamedTuple):
-    """Each cell's group, from 0 to before `groups`. A cell with any other code is in none."""
+    """Each cell's group, from 0 to before `groups`. A cell with any other code is in none.
+
+    `period` is a job's `group.time` that may have the same groups.
+    """
 
     codes: Node
     groups: int
+    period: str | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -197,7 +212,7 @@ def gathered(compact: Values, index: Index, ndim: int, unused: Any = None) -> Va
 def take(node: Node, index: Index, shape: Shape) -> Node:
     if shape == node.shape and all(map(np.array_equal, index, identity(shape))):
         return node
-    if not (math.prod(shape) and node.size):
+    if math.prod(shape) and not node.size:
         return local(np.broadcast_to(np.zeros((), node.dtype), shape))
     done: dict[Node, Node] = {}
 
@@ -248,7 +263,7 @@ def _narrowed(view: View) -> View:
         source,
         shape=(*(shape[axis] for axis in source.kept), *(key.groups for key in source.keys)),
         arguments=tuple(take(each, part, shape) for each in source.arguments),
-        keys=tuple(Key(take(key.codes, part, shape), key.groups) for key in source.keys),
+        keys=tuple(key._replace(codes=take(key.codes, part, shape)) for key in source.keys),
     )
     return replace(view, source=source, index=tuple(index))
 
@@ -281,7 +296,7 @@ def reduced(
 ) -> View:
     whole_shape = np.broadcast_shapes(*(each.shape for each in arguments))
     shape = (*(length for axis, length in enumerate(whole_shape) if axis not in axes), *(key.groups for key in keys))
-    keys = tuple(Key(broadcast(key.codes, whole_shape), key.groups) for key in keys)
+    keys = tuple(key._replace(codes=broadcast(key.codes, whole_shape)) for key in keys)
     arguments = tuple(broadcast(each, whole_shape) for each in arguments)
     return whole(Reduced(shape, np.dtype(dtype), arguments, function, tuple(sorted(axes)), keys, options))
 

@@ -1,9 +1,9 @@
 """The steps of a graph that are left to this machine."""
 
 import math
-import warnings
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -70,17 +70,9 @@ def _step(node: Node, inputs: list[Values]) -> Any:
         case Windowed():
             return _windowed(node, np.moveaxis(np.broadcast_to(inputs[0], node.shape), node.axis, 0))
         case Reduced():
-            with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
-                if node.function == "mean" and len(node.arguments) == 2:
-                    x, weights = (np.broadcast_to(each, node.arguments[0].shape) for each in inputs)
-                    total = np.where(np.isnan(x), 0, weights).sum(node.axes)
-                    return np.where(total == 0, np.nan, np.nansum(x * weights, node.axes) / total)
-                if node.function == "slope":
-                    y, x = (each - np.nanmean(each, node.axes, keepdims=True) for each in np.broadcast_arrays(*inputs))
-                    return np.nansum(x * y, node.axes) / np.nansum(x * x, node.axes)
-                return _reduced(
-                    node, np.broadcast_to(inputs[0], node.arguments[0].shape), inputs[len(node.arguments) :]
-                )
+            count = len(node.arguments)
+            arguments = [np.broadcast_to(each, node.arguments[0].shape) for each in inputs[:count]]
+            return _reduced(node, arguments, inputs[count:])
     raise AssertionError(node)
 
 
@@ -105,29 +97,63 @@ def _windowed(node: Windowed, values: Values) -> Any:
     return np.moveaxis(result, 0, node.axis)
 
 
-def _reduced(node: Reduced, values: Values, keys: list[Values]) -> Any:
-    def pooled(rows: Values) -> Any:
-        if node.function == "count":
-            return np.count_nonzero(~np.isnan(rows), axis=-1)
-        if node.function in ("at_min", "at_max"):
-            # Its second argument is each value's position.
-            ordered = rows if node.function == "at_min" else rows[..., ::-1]
-            return np.take_along_axis(ordered, np.isnan(ordered).argmin(-1, keepdims=True), -1)[..., 0]
-        if "empty" in node.options:
-            return getattr(np, f"nan{node.function}")(np.where(np.isnan(rows).all(-1, keepdims=True), 0, rows), axis=-1)
-        rows = rows.astype(float) if node.function == "quantile" else rows
-        return getattr(np, f"nan{node.function}")(rows, axis=-1, **node.options)
-
-    lengths = [length if axis in node.axes else 1 for axis, length in enumerate(values.shape)]
-    rows = values.transpose(*node.kept, *node.axes).reshape(*node.shape[: len(node.kept)], -1)
+def _reduced(node: Reduced, arguments: list[Values], keys: list[Values]) -> Any:
+    lengths = [length if axis in node.axes else 1 for axis, length in enumerate(arguments[0].shape)]
+    shape = (*node.shape[: len(node.kept)], math.prod(lengths))
+    rows = [each.transpose(*node.kept, *node.axes).reshape(shape) for each in arguments]
     if not keys:
-        return pooled(rows)
+        return _pooled(node, *rows)
     codes = np.zeros(math.prod(lengths))
     for own, key in zip(keys, node.keys, strict=True):
         own = np.broadcast_to(own, lengths).ravel()
         codes = np.where((own >= 0) & (own < key.groups) & (own % 1 == 0), codes * key.groups + own, np.nan)
     order = np.argsort(codes, kind="stable")[: np.count_nonzero(~np.isnan(codes))]
-    result = np.zeros((*rows.shape[:-1], math.prod(key.groups for key in node.keys)), node.dtype)
+    empty = np.nan if node.dtype.kind == "f" and node.function not in ("count", "sum") else 0
+    result = np.full((*shape[:-1], math.prod(key.groups for key in node.keys)), empty, node.dtype)
     for members in np.split(order, np.flatnonzero(np.diff(codes[order])) + 1) if len(order) else ():
-        result[..., int(codes[members[0]])] = pooled(rows[..., members])
+        result[..., int(codes[members[0]])] = _pooled(node, *(each[..., members] for each in rows))
     return result.reshape(node.shape)
+
+
+def _pooled(node: Reduced, rows: Values, other: Values | None = None) -> Any:
+    """Along the last axis. numpy would warn of rows with too few values, and only the whole process could mute that."""
+    function, is_nan = node.function, np.isnan(rows)
+    if function == "count":
+        return np.count_nonzero(~is_nan, axis=-1)
+    if function in ("at_min", "at_max"):
+        # The other is each value's position.
+        ordered = rows if function == "at_min" else rows[..., ::-1]
+        return np.take_along_axis(ordered, np.isnan(ordered).argmin(-1, keepdims=True), -1)[..., 0]
+    if other is not None:
+        return _of_pairs(node, rows, other)
+    if function in ("var", "std"):
+        variance = _of_pairs(replace(node, function="cov"), rows, rows)
+        return np.sqrt(variance) if function == "std" else variance
+    if function == "mean":
+        return np.nansum(rows, -1, float) / np.count_nonzero(~is_nan, axis=-1)
+    if function == "sum" or (function.startswith("arg") and not node.options):
+        return getattr(np, f"nan{function}")(rows, axis=-1)
+    is_empty = np.asarray(is_nan.all(-1))
+    rows = np.where(is_empty[..., None], 0, rows) if is_empty.any() else rows
+    if function.startswith("arg"):
+        return getattr(np, f"nan{function}")(rows, axis=-1)
+    found = getattr(np, f"nan{function}")(
+        rows.astype(float) if function == "quantile" else rows, axis=-1, **node.options
+    )
+    return np.where(is_empty, np.nan, found) if is_empty.any() else found
+
+
+def _of_pairs(node: Reduced, y: Values, x: Values) -> Any:
+    is_pair = ~(np.isnan(y) | np.isnan(x))
+    count = np.count_nonzero(is_pair, axis=-1)
+
+    def total(values: Values) -> Values:
+        return np.asarray(np.sum(values, -1, float, where=is_pair))
+
+    if node.function == "mean":
+        return np.where(total(x) == 0, np.nan, total(y * x) / total(x))
+    y, x = (each - (total(each) / count)[..., None] for each in (y, x))
+    if node.function == "cov":
+        freedom = count - node.options.get("ddof", 0)
+        return np.where((freedom > 0) & (count > 0), total(x * y) / freedom, np.nan)
+    return total(x * y) / (total(x * x) if node.function == "slope" else np.sqrt(total(x * x) * total(y * y)))

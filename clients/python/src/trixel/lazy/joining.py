@@ -49,7 +49,7 @@ class _Joiner:
         index = [_compact(each, lengths, axis) for each in zip(*(view.index for view in views), strict=True)]
         if source is not sources[0]:
             index.append(graph.along(np.repeat(np.arange(len(parts)), lengths), axis, len(shape)))
-        return View(shape, first.dtype, source, tuple(index))
+        return View(shape, first.dtype, source, tuple(index), frozenset.intersection(*(each.slices for each in views)))
 
     def _arguments(self, steps: Sequence[Cellwise | Reduced | Scanned], axis: int) -> tuple[Node, ...] | None:
         if any(each.function != steps[0].function for each in steps):

@@ -4,18 +4,19 @@ A reduction becomes a job that visits the cells of one of its views, the *driver
 no time, `lat` or `lon` are loops. Other reductions are stages, and local arrays are formulas of the coordinates.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
+from typing import TypeVar
 
 import numpy as np
 
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, drivers, fusion, graph, groupings, rewrites, shortcuts, tables
+from trixel.lazy import arithmetic, clocks, drivers, fusion, graph, groupings, rewrites, shortcuts, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
-from trixel.lazy.places import Placed, Source, covering, used, wrapped
+from trixel.lazy.places import Placed, Source, as_selected, covering, used, wrapped
 from trixel.lazy.tables import Dates, Field
 from trixel.query import aggregates, grouping, logic
 from trixel.query.area import Area
@@ -35,6 +36,8 @@ from trixel.query.expression import (
 )
 from trixel.query.frames import MAP, Cells, Classes, Grid, Join, NewGrid, Reduction, Stored, Variable
 from trixel.query.model import Pooling, Query
+
+T = TypeVar("T")
 
 _ZERO = Number(0)
 _SHORT_AXIS, _MAX_VISITS = 64, 10**10
@@ -70,12 +73,18 @@ class Lowering:
     """If it `is_last_resort`, it also writes jobs whose work grows as the square of a long axis.
 
     A compact array cannot show along which axis of length 1 a label lies. So `singles` has the label of each dimension
-    that is to be kept, wherever a job visits no other.
+    that is to be kept, wherever a job visits no other. If it `keeps_slices`, jobs have the user's own limits.
     """
 
     def __init__(
-        self, coverage: PinnedCoverage, *, is_last_resort: bool = False, singles: Mapping[str, float] | None = None
+        self,
+        coverage: PinnedCoverage,
+        *,
+        is_last_resort: bool = False,
+        singles: Mapping[str, float] | None = None,
+        keeps_slices: bool = False,
     ) -> None:
+        self.keeps_slices = keeps_slices
         self.coverage, self._is_last_resort, self.singles = coverage, is_last_resort, singles or {}
         self._known: dict[Node, Placed | LackingError] = {}
         self._fused: dict[Node, Placed | None] = {}
@@ -103,7 +112,7 @@ class Lowering:
             case View():
                 return self.placed(node.source).seen_by(node)
             case Reduced():
-                return self._reduced(node)
+                return self._of_job(node, _Job.placed)
             case Windowed():
                 return self._windowed(node)
             case Cellwise() | Scanned():
@@ -119,12 +128,23 @@ class Lowering:
                 self._fused[node] = None
         return self._fused[node]
 
-    def _reduced(self, node: Reduced) -> Placed:
+    def on_cells(self, nodes: Sequence[Node], *, may_leave_area: bool = False) -> list[Placed] | None:
+        """Values of one shape as formulas on the same cells, with no stage. None unless they have just those.
+
+        A reduction to another grid `may_leave_area`, since its region picks the cells of that grid.
+        """
+        every = Reduced(nodes[0].shape, np.dtype(float), tuple(nodes), "max", (), (), {})
+        try:
+            return self._of_job(every, partial(_Job.on_cells, may_leave_area=may_leave_area))
+        except (LackingError, tables.TooLargeError, RecursionError):
+            return None
+
+    def _of_job(self, node: Reduced, wanted: Callable[["_Job"], T]) -> T:
         staged: dict[Node, Node] = {}
         node, shares_visits = rewrites.with_levels_unrolled(node), True
         while True:
             try:
-                return _Job(self, node, staged, shares_visits=shares_visits).placed()
+                return wanted(_Job(self, node, staged, shares_visits=shares_visits))
             except _SharedVisitError:
                 shares_visits = False
             except _NotAlongTimeError as error:
@@ -154,13 +174,17 @@ class Lowering:
         cells, query = placed.query.on_cells()
         (entry,), stamps = query.entries.values(), placed.labels.get("time", np.zeros(0))
         if (
-            varying(stamps) != [node.axis]
+            "time" not in placed.domain
+            or varying(stamps) != [node.axis]
             or not (np.diff(placed.positions("time").ravel()) == 1).all()
             or placed.gaps is not None
         ):
             raise LackingError(node)
         has_others = node.needs_ends and (
-            stamps.size < len(placed.domain["time"]) or cells != Cells(cells.source) or isinstance(cells.source, Stored)
+            stamps.size < len(placed.domain["time"])
+            or cells != Cells(cells.source)
+            or isinstance(cells.source, Stored)
+            or (self.keeps_slices and placed.end is not None and any(each.name == "time" for each in placed.slices))
         )
         if isinstance(x, View) and (has_others or not isinstance(entry, Variable) or entry.join):
             return self._windowed(replace(node, arguments=(Cellwise(x.shape, np.dtype(float), (x,), np.positive),)))
@@ -208,9 +232,18 @@ class _Job:
         if not self._views or not argument.size:
             raise LackingError(node)
         self._driver = self._best_driver()
+        home = self._driver.placed
+        # A match reads nothing of the cells that it lies on, so any other view of them sets the clock.
+        self._timed = next((each for each in (home, *self._views.values()) if self._is_of_driver(each)), home)
+        self._clock = self._clock_of(self._timed)
         self._links = {view: self._link(view) for view in self._views}
         lead_in = max(each.lag for each in self._links.values())
-        self._cells, self._domain = covering(self._driver.placed, self._driver.labels, lead_in)
+        # Variables with different clocks are saved together, but must not otherwise share a scan.
+        may_move = home.may_move and (bool(self._clock) or lowering.keeps_slices)
+        self._cells, self._domain = covering(home, self._driver.labels, lead_in, may_move=may_move)
+        self._scans = lead_in > 0 or any(isinstance(each, Scanned) and each not in staged for each in steps)
+        if lowering.keeps_slices:
+            self._cells = as_selected(home, self._cells, self._domain, self._clock, scans=self._scans)
         # For each axis, the driver's dimensions along it, or else its loop.
         self._dimensions: dict[int, list[str]] = {}
         for name, labels in self._driver.labels.items():
@@ -232,9 +265,28 @@ class _Job:
             raise LackingError(self._node)
         return best
 
+    def _is_of_driver(self, placed: Placed) -> bool:
+        cells, query = placed.query.on_cells()
+        is_joined = any(isinstance(each, Variable) and each.join for each in query.entries.values())
+        return cells.source == self._driver.placed.query.on_cells()[0].source and not is_joined
+
+    def _clock_of(self, placed: Placed) -> clocks.Clock:
+        if not placed.may_move:
+            return clocks.AS_STAMPED
+        cells, query = placed.query.on_cells()
+        return clocks.of_job(cells.source, query.entries.values(), self._lowering.coverage)
+
+    def _check_clock(self, *formulas: Expression) -> None:
+        """The nodes choose it by what the job reads."""
+        if self._driver.placed.may_move:
+            if bool(clocks.of_job(self._cells.source, formulas, self._lowering.coverage)) != bool(self._clock):
+                raise LackingError(self._node)
+
     def _link(self, view: Node) -> drivers.Link:
         def linked() -> drivers.Link:
-            return drivers.link(self._views[view], self._driver, self._lowering.coverage)
+            placed = self._views[view]
+            is_apart = self._is_of_driver(placed) and bool(self._clock_of(placed)) != bool(self._clock)
+            return drivers.link(placed, self._driver, self._lowering.coverage, self._clock, is_apart=is_apart)
 
         if (link := linked()).unfit is not None:
             self._restage(view, link.unfit)
@@ -275,7 +327,7 @@ class _Job:
     def _fields_of(self, name: str, labels: Values) -> list[Field]:
         shape = self._cells.source.shape
         if name == "time":
-            return list(Dates(labels, shape.calendar, is_noleap=shape.is_noleap).fields())
+            return list(Dates(self._clock(labels), shape.calendar, is_noleap=shape.is_noleap).fields())
         if shape.is_curvilinear:
             raise LackingError(self._node)
         return tables.place_fields(name, labels)
@@ -419,9 +471,6 @@ class _Job:
         labels |= {name: driver.labels[name].reshape((1,) * ndim) for name in singles}
         placed = driver.placed._replace(labels=labels, domain={name: self._domain[name] for name in kept}, gaps=None)
         placed = placed if "time" in kept else placed._replace(end=None, may_move=False)
-        if holes := [np.isnan(each) for each in labels.values() if np.isnan(each).any()]:
-            fill = 0 if node.function in ("count", "sum") else np.nan
-            placed = placed._replace(gaps=reduce(np.logical_or, holes), fill=fill)
 
         gridded = self._on_new_grid()
         if gridded:
@@ -440,12 +489,16 @@ class _Job:
             if any(own == len(node.kept) + place for own, _, _ in gridded.values()):
                 masks += self._is_in_a_group(key)
                 continue
-            if frame.time is None and (found := self._in_time(frame, key)):
+            if (frame.time is None or (key.period and "time" in singles and frame.time == "step")) and (
+                found := self._in_time(frame, key)
+            ):
                 frame, name, own, edges = found
+                labels.pop("time", None)
+                placed.domain.pop("time", None)
                 placed = (
                     placed
                     if edges is None
-                    else placed._replace(domain={**placed.domain, name: edges[:-1]}, end=edges[-1])
+                    else placed._replace(domain={**placed.domain, name: edges[:-1]}, end=edges[-1], may_move=False)
                 )
                 masks += self._is_in_a_group(key)
             else:
@@ -454,12 +507,16 @@ class _Job:
                 frame = replace(frame, classes=(*frame.classes, classes))
             labels[name] = along(own, len(node.kept) + place, ndim)
 
-        x = self._formula(node.arguments[0])
-        looped = {
-            axis: loop for axis, loop in self._loops.items() if axis in node.axes or loop.dimension in all_levels(x)
-        }
+        if holes := [np.isnan(each) for each in labels.values() if np.isnan(each).any()]:
+            fill = 0 if node.function in ("count", "sum") else np.nan
+            placed = placed._replace(gaps=reduce(np.logical_or, holes), fill=fill)
+
+        x, *others = map(self._formula, node.arguments)
+        self._check_clock(x, *others, *(each.of for each in frame.classes))
+        levels = all_levels(x, *others)
+        looped = {axis: loop for axis, loop in self._loops.items() if axis in node.axes or loop.dimension in levels}
         # Each place along a pooled axis counts, even if the values are the same at all.
-        masks += [call("==", loop, loop) for loop in looped.values() if loop.dimension not in all_levels(x)]
+        masks += [call("==", loop, loop) for loop in looped.values() if loop.dimension not in levels]
         pooled = frozenset(loop.dimension for axis, loop in looped.items() if axis in node.axes)
         pooling = Pooling(frame, pooled)
         query = grouping.reduced(pooling, {"value": self._aggregate(x, masks, pooling)})
@@ -469,6 +526,40 @@ class _Job:
         for level in query.kept():
             labels.setdefault(level.dimension, np.full((1,) * ndim, level.values[0], float))
         return placed._replace(query=query)
+
+    def on_cells(self, *, may_leave_area: bool) -> list[Placed]:
+        node, driver = self._node, self._driver
+        # A mask of the other cells would not do, since a later `fillna` would take them in again.
+        is_each_once = all(
+            len(used(each)) == each.size == len(self._domain[name]) for name, each in driver.labels.items()
+        )
+        if not is_each_once or self._scans or any(len(names) > 1 for names in self._dimensions.values()):
+            raise LackingError(node)
+        formulas = [self._formula(each) for each in node.arguments]
+        self._check_clock(formulas[0])
+        has_tables = any({*self._dimensions.get(axis, ())} & {*MAP} for axis in self._fields)
+        if may_leave_area and has_tables and self._cells.area != Area():
+            raise LackingError(node)
+        dropped = {
+            name: int(each.item())
+            for name, each in driver.labels.items()
+            if each.size == 1 and not self._is_single(name, each)
+        }
+        cells, ndim = replace(self._cells, dropped=frozenset(dropped.items())), len(node.shape)
+        labels = {name: each for name, each in driver.labels.items() if name not in dropped}
+        domain = {name: self._domain[name] for name in labels}
+        for axis, loop in self._loops.items():
+            labels[loop.dimension] = along(np.array(loop.values, float), axis, ndim)
+            if loop.dimension not in all_levels(formulas[0]):
+                formulas[0] = call("if", call("==", loop, loop), formulas[0], formulas[0])
+        found = []
+        for formula in formulas:
+            levels = all_levels(formula)
+            own = {name: np.full((1,) * ndim, level.values[0], float) for name, level in levels.items()}
+            own |= {name: each for name, each in labels.items() if name in domain or name in levels}
+            query = Query(cells, {"value": formula})
+            found.append(driver.placed._replace(query=query, labels=own, domain=domain, gaps=None))
+        return found
 
     def _is_single(self, name: str, labels: Values) -> bool:
         is_curved = name in MAP and self._driver.placed.is_curved
@@ -521,6 +612,8 @@ class _Job:
                 return aggregates.moment("var", options.get("ddof", 0))(x)
             case "std":
                 return aggregates.deviation(options.get("ddof", 0))(x)
+            case "cov":
+                return aggregates.moment("cov", options["ddof"])(x, self._formula(self._node.arguments[1]))
             case "quantile":
                 return aggregates.quantile(**options)(x)
             case "argmin" | "argmax":
@@ -530,9 +623,11 @@ class _Job:
 
     def _in_time(self, frame: Reduction, key: Key) -> tuple[Reduction, str, Values, Values | None] | None:
         """A job's own periods or cycle, if those are this key's groups: with the label of each, and any edges."""
-        if not isinstance(key.codes, Local) or self._driver.placed.may_move or self._node.options == drivers.AS_LEVELS:
+        stamps = self._driver.labels.get("time")
+        if not isinstance(key.codes, Local) or stamps is None or self._node.options == drivers.AS_LEVELS:
             return None
-        if [self._dimensions.get(axis) for axis in varying(key.codes.values)] != [["time"]]:
+        axes = varying(key.codes.values)
+        if [self._dimensions.get(axis) for axis in axes] != [["time"]] and (axes or not key.period):
             return None
-        stamps, codes = self._driver.labels["time"].ravel(), key.codes.values.ravel()
-        return groupings.in_time(self._lowering.coverage, frame, stamps, codes, key.groups)
+        read = self._timed.query.on_cells()[1].entries.values() if self._clock else ()
+        return groupings.in_time(self._lowering.coverage, frame, read, self._clock(stamps.ravel()), key)

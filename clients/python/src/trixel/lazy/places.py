@@ -10,8 +10,9 @@ import numpy as np
 from trixel import times
 from trixel.catalog import Catalog
 from trixel.lazy import graph
-from trixel.lazy.graph import Index, Node, Reduced, Values, View
-from trixel.query.area import HALF_TURN, TURN
+from trixel.lazy.clocks import Clock
+from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, Slice, Values, View
+from trixel.query.area import HALF_TURN, TURN, Arc
 from trixel.query.frames import MAP, Cells
 from trixel.query.model import Query
 
@@ -38,6 +39,7 @@ class Placed(NamedTuple):
     gaps: Values | None = None
     fill: float = np.nan
     curves: Callable[[], Values] | None = None
+    slices: frozenset[Slice] = frozenset()
 
     @property
     def is_curved(self) -> bool:
@@ -47,7 +49,8 @@ class Placed(NamedTuple):
         ndim = len(view.shape)
         found = {name: graph.gathered(each, view.index, ndim, np.nan) for name, each in self.labels.items()}
         gaps = None if self.gaps is None else graph.gathered(self.gaps, view.index, ndim)
-        return self._replace(labels={name: _tight(each) for name, each in found.items()}, gaps=gaps)
+        labels = {name: _tight(each) for name, each in found.items()}
+        return self._replace(labels=labels, gaps=gaps, slices=self.slices | view.slices)
 
     def positions(self, name: str, labels: Values | None = None) -> Values:
         """In its domain. NaN for a label that is not there."""
@@ -70,6 +73,35 @@ class Source(Node):
 def reads_cells(node: Node) -> bool:
     """Whether it is worked out from stored cells, with no reduction between."""
     return any(isinstance(each, Source) for each in graph.walk(node, into=lambda each: not isinstance(each, Reduced)))
+
+
+def limited(node: Node, axis: int, name: str, low: int | None, high: int | None) -> Node:
+    """The same values, which remember that a slice with these ends has just selected them along an axis."""
+    done: dict[tuple[Node, int], Node] = {}
+
+    def marked(node: Node, axis: int) -> Node:
+        if (node, axis) not in done:
+            done[node, axis] = mark(node, axis)
+        return done[node, axis]
+
+    def mark(node: Node, axis: int) -> Node:
+        if isinstance(node, Cellwise | Scanned):
+            return replace(node, arguments=tuple(marked(each, axis) for each in node.arguments))
+        if not isinstance(node, View):
+            return node
+        source = node.source
+        moving = [own for own, each in enumerate(node.index) if each.shape[axis] == node.shape[axis]]
+        if not moving:
+            return node
+        if isinstance(source, Reduced) and all(node.index[own].size == source.shape[own] for own in moving):
+            # The slice takes all of this reduction, whose own job may then be the one that is saved.
+            inner = [source.kept[own] for own in moving if own < len(source.kept)]
+            inner += [each for key in source.keys if key.period for each in source.axes] if not inner else []
+            for each in inner:
+                source = replace(source, arguments=tuple(marked(x, each) for x in source.arguments))
+        return replace(node, source=source, slices=node.slices | {Slice(name, low, high)})
+
+    return marked(node, axis)
 
 
 def _tight(labels: Values) -> Values:
@@ -106,7 +138,9 @@ def eastward(longitudes: Values) -> Values:
     return np.roll(ordered, -int(np.diff(ordered, prepend=ordered[-1] - TURN).argmax()))
 
 
-def covering(placed: Placed, labels: dict[str, Values], lead_in: int = 0) -> tuple[Cells, dict[str, Values]]:
+def covering(
+    placed: Placed, labels: dict[str, Values], lead_in: int, *, may_move: bool
+) -> tuple[Cells, dict[str, Values]]:
     """The fewest cells that a job can visit to take in these labels and some earlier steps, and their own labels."""
     cells, domain = placed.query.on_cells()[0], {}
     for name, own in placed.domain.items():
@@ -123,9 +157,67 @@ def covering(placed: Placed, labels: dict[str, Values], lead_in: int = 0) -> tup
         start, end = int(domain[name][0]), int(domain[name][-1])
         if name == "time":
             earliest = int(own[first - 1]) + 1 if first else start - 2 * times.DAY
-            start = max(earliest, start - 2 * times.DAY) if placed.may_move else start
+            start = max(earliest, start - 2 * times.DAY) if may_move else start
             cells = replace(cells, start=start, end=end + 1, is_picked=False)
         elif len(domain[name]) < len(own):
             narrowed = cells.area.with_latitudes if name == "lat" else cells.area.with_longitudes
             cells = replace(cells, area=narrowed(start, end))
     return replace(cells, dropped=frozenset()), domain
+
+
+def as_selected(placed: Placed, cells: Cells, domain: dict[str, Values], clock: Clock, *, scans: bool) -> Cells:
+    """Those `covering` cells, between the ends that the user gave or left out, wherever these hold just the same.
+
+    A save replaces all that lies between them. A job that `scans` must not begin at a stage's empty periods.
+    """
+    whole = placed.query.on_cells()[0]
+    area = whole.area
+    for name, own in placed.domain.items():
+        if name in MAP and placed.is_curved:
+            continue
+        ends = [(each.low, each.high) for each in placed.slices if each.name == name]
+        if name == "time":
+            cells = _in_times(placed, cells, [*ends, (whole.start, whole.end)], domain[name], clock, scans=scans)
+            continue
+        if name == "lat":
+            ends = [
+                (low, high) if low is None or high is None else (min(low, high), max(low, high)) for low, high in ends
+            ]
+        is_inside = np.all([own == own, *(_is_between(name, own, *each) for each in ends)], axis=0)
+        if (name == "lon" and (len(ends) > 1 or any(None in each for each in ends))) or {*own[is_inside]} != {
+            *domain[name]
+        }:
+            # The ends of such longitudes go by the file's labels.
+            ends = [(int(domain[name][0]), int(domain[name][-1]))] * (len(domain[name]) < len(own))
+        for each in ends:
+            area = area.with_latitudes(*each) if name == "lat" else area.with_longitudes(*each)
+    return replace(cells, area=area)
+
+
+def _is_between(name: str, labels: Values, low: int | None, high: int | None) -> Values:
+    if name == "lon" and low is not None and high is not None:
+        arc = Arc.between(low, high)
+        return np.asarray((labels - arc.west) % TURN <= arc.width)
+    return np.asarray((labels >= (-np.inf if low is None else low)) & (labels <= (np.inf if high is None else high)))
+
+
+def _in_times(
+    placed: Placed,
+    cells: Cells,
+    ends: list[tuple[int | None, int | None]],
+    visited: Values,
+    clock: Clock,
+    *,
+    scans: bool,
+) -> Cells:
+    own = placed.domain["time"]
+    start = max((low for low, _ in ends if low is not None), default=None)
+    end = min((high for _, high in ends if high is not None), default=None)
+    is_selected = np.array_equal(own[_is_between("time", clock(own), start, None if end is None else end - 1)], visited)
+    if placed.end is None:
+        return replace(cells, start=start, end=end) if is_selected else cells
+    # The stage's periods are whole, and it may have empty ones beyond these.
+    cells = replace(cells, end=int(np.append(own, placed.end)[own.searchsorted(visited[-1]) + 1]))
+    if is_selected and start is not None and not scans:
+        cells = replace(cells, start=start)
+    return replace(cells, end=end) if is_selected and end is not None else cells

@@ -96,6 +96,12 @@ def of_terms(function: str, terms: Sequence[Node], ddof: float = 0, *, skips: bo
     return cellwise(np.sqrt, result) if function == "std" else result
 
 
+def paired(function: str, y: Node, x: Node, axes: Sequence[int], keys: Sequence[Key] = (), ddof: float = 1) -> Node:
+    """The `slope`, `cov` or `corr` of the pairs in which neither is NaN; or the `mean` with `x` as its weights."""
+    options = {"ddof": ddof} if function == "cov" else {}
+    return graph.reduced(function, [astype(y, float), astype(x, float)], axes, float, keys, **options)
+
+
 def ends(name: str, x: Node, axis: Any, *, keys: Sequence[Key] = ()) -> Any:
     """`nanfirst` or `nanlast`."""
     if x.dtype.kind != "f" or len(axes := normalize_axis_tuple(axis, len(x.shape))) != 1:

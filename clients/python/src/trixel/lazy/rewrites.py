@@ -8,7 +8,7 @@ import numpy as np
 
 from trixel.lazy import drivers, graph, reductions
 from trixel.lazy.cellwise import astype, cellwise, is_ever_nan, where
-from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, View, along, varying
+from trixel.lazy.graph import Cellwise, Local, Node, Reduced, Scanned, View, along, varying
 from trixel.lazy.moves import moved
 from trixel.lazy.places import Placed, Source, used
 
@@ -145,5 +145,5 @@ def substituted(node: Reduced, changes: dict[Node, Node]) -> Reduced:
             done[each] = replace(each, arguments=tuple(map(changed, each.arguments)))
         return done.get(each, each)
 
-    keys = tuple(Key(changed(key.codes), key.groups) for key in node.keys)
+    keys = tuple(key._replace(codes=changed(key.codes)) for key in node.keys)
     return replace(node, arguments=tuple(map(changed, node.arguments)), keys=keys)

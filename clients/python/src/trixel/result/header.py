@@ -59,4 +59,7 @@ class Header:
     def decoded(self, values: Mapping[str, Any]) -> xr.Dataset:
         """The dataset that xarray would open from such a file."""
         entries = {name: xr.Variable(tuple(self.sizes), values[name], attrs) for name, attrs in self.entries.items()}
-        return xr.decode_cf(xr.Dataset(self.coordinates | entries, attrs=self.attributes))
+        variables = self.coordinates | entries
+        # Some releases of xarray would take every number of "seconds" or "days" for a duration.
+        numbers = {name: False for name, each in variables.items() if "dtype" not in each.attrs}
+        return xr.decode_cf(xr.Dataset(variables, attrs=self.attributes), decode_timedelta=numbers)

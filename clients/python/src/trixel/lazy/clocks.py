@@ -1,0 +1,52 @@
+"""The times that steps count as. A mean or sum that is stamped at its end counts as just before that stamp."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+
+from trixel.catalog import Description, PinnedCoverage
+from trixel.lazy.graph import Values
+from trixel.query import limits
+from trixel.query.expression import Expression
+from trixel.query.frames import Cells, Reduction, Source, Stored
+
+
+@dataclass(frozen=True, eq=False)
+class Clock:
+    """`stamps` are those of the steps that move, ascending, and `times` what they count as. Both are milliseconds."""
+
+    stamps: Values
+    times: Values
+
+    @classmethod
+    def of(cls, dataset: Description, read: Collection[str] = ()) -> Self:
+        """For these variables. With none, the steps move if those of any variable do."""
+        stamps, times = dataset.steps(), dataset.steps(read or dataset.message.coverage.moved_variables)
+        return cls(stamps[stamps != times], times[stamps != times])
+
+    def __bool__(self) -> bool:
+        return bool(len(self.stamps))
+
+    def __call__(self, labels: Values) -> Values:
+        if not self:
+            return labels
+        places = self.stamps.searchsorted(labels).clip(max=len(self.stamps) - 1)
+        return np.where(self.stamps[places] == labels, self.times[places], labels)
+
+    def __deepcopy__(self, _: object) -> Self:
+        return self
+
+
+AS_STAMPED = Clock(np.zeros(0, np.int64), np.zeros(0, np.int64))
+
+
+def of_job(source: Source, formulas: Collection[Expression], coverage: PinnedCoverage) -> Clock:
+    """That of the range, the time fields, the groups and the joins by bounds of a job with this driver."""
+    if isinstance(source, Stored):
+        read = limits.variables_read(Cells(source), *formulas)
+        return Clock.of(coverage.described(source, wants_steps=True), read) if source.has_bounds else AS_STAMPED
+    if isinstance(stage := source.reduction, Reduction) and stage.time == "step":
+        return of_job(stage.cells.source, limits.stage_formulas(formulas), coverage)
+    return AS_STAMPED
