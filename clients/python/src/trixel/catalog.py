@@ -4,6 +4,8 @@ import json
 import math
 import uuid
 from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -14,7 +16,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from trixel import period_notes, times
-from trixel.labels import Meaning
+from trixel.labels import COORDINATE, Meaning
 from trixel.query.area import FIRST_LONGITUDE, MICRO, Arc, Area, Axes, Box
 from trixel.query.expression import Level
 from trixel.query.frames import MAP, TWIN_SUFFIX, Cells, Reduction, SavedPeriods, Shape, Stored, variable
@@ -26,12 +28,26 @@ from trixel.rpc.fetch import Download
 from trixel.v1.coverage_pb2 import CoverageProto
 from trixel.v1.datasets_pb2 import DatasetDescription, DatasetList, DescribeRequest, MadeBy
 from trixel.v1.job_pb2 import Explanation, SubmitRequest
+from trixel.v1.model_pb2 import DatasetProto
 
 _CALENDARS = {"STANDARD": times.STANDARD, "DAY_360": "360_day", "ALL_LEAP": "all_leap"}
 
 MAX_CELL_BYTES = 2**28
 _NO_SAVES = 2**63 - 1
 _FIRST_STEPS = -(2**63)
+
+# By each federation's token.
+_settled: ContextVar[dict[str, str] | None] = ContextVar("settled", default=None)
+
+
+@contextmanager
+def one_version() -> Iterator[None]:
+    """Within it, the newest version stays the one that the first question found."""
+    token = _settled.set({} if (outer := _settled.get()) is None else outer)
+    try:
+        yield
+    finally:
+        _settled.reset(token)
 
 
 class Description:
@@ -142,9 +158,18 @@ class Description:
         described = {each.name: each.attributes for each in self.message.dataset.metadata.variables}
         return attributes_of(described.get(name, ())) | ({"units": units} if units else {})
 
+    def coordinate_attributes(self, dimension: str) -> dict[str, Any]:
+        """How its first file labelled a dimension. A dataset from before release 0.5.0 does not say."""
+        described = self.message.dataset.metadata.variables
+        return attributes_of(next((each.attributes for each in described if each.name == COORDINATE + dimension), ()))
+
     def _levels_of(self, name: str) -> list[Level]:
+        def meaning(dimension: DatasetProto.Dimension) -> Meaning:
+            index = self.coordinate_attributes(dimension.name).get("index", "file" * self._may_be_saved)
+            return replace(Meaning.of(dimension), index=index)
+
         return [
-            Level(each.name, tuple(each.values), meaning=Meaning.of(each)) for each in self._variables[name].dimensions
+            Level(each.name, tuple(each.values), meaning=meaning(each)) for each in self._variables[name].dimensions
         ]
 
     def _date(self, millis: int) -> Any:
@@ -157,12 +182,16 @@ EDGES = ("south", "north", "west", "east")
 
 @dataclass(frozen=True)
 class Catalog:
-    """A federation at one snapshot; or, if that is None, at whichever is the newest when it is asked."""
+    """A federation at one snapshot; or, if that is None, at whichever is the newest when it is asked.
+
+    Only if it `is_view` has the user named that snapshot.
+    """
 
     federation: Federation
     snapshot: str | None = None
     may_reuse: bool = True
     max_cell_bytes: int = MAX_CELL_BYTES
+    is_view: bool = False
 
     @property
     def version(self) -> int | None:
@@ -181,6 +210,16 @@ class Catalog:
         page = self.page(DescribeRequest(dataset=name, wants_steps=True))
         return replace(self, snapshot=self.snapshot or str(page.snapshot)), Description(page.datasets[0])
 
+    def newest(self, dataset: str) -> "Catalog":
+        """At the snapshot that a result which is asked for now must read. The dataset is any that it reads."""
+        if self.is_view:
+            return self
+        live = replace(self, snapshot=None)
+        return replace(self, snapshot=live._snapshot() or str(live.page(DescribeRequest(dataset=dataset)).snapshot))
+
+    def _snapshot(self) -> str | None:
+        return self.snapshot or (_settled.get() or {}).get(self.federation.trust.token)
+
     def describe_again(self, source: Stored, **wants: bool) -> Description:
         return _checked(self.describe(source.name, **wants), source)
 
@@ -195,6 +234,8 @@ class Catalog:
 
     def submission(self, generations: dict[str, int]) -> SubmitRequest:
         """The request for a new job at this snapshot, without its text."""
+        if self.snapshot is None and generations and _settled.get() is not None:
+            return self.newest(next(iter(generations))).submission(generations)
         return SubmitRequest(
             id=str(uuid.uuid4()),
             snapshot=self.version,
@@ -234,12 +275,15 @@ class Catalog:
     def _ask(self, request: DescribeRequest) -> DatasetList:
         def timed(millis: int) -> DescribeRequest:
             whole = DescribeRequest(
-                timeout_millis=millis, snapshot=self.snapshot, saves_after=_NO_SAVES, steps_from=_FIRST_STEPS
+                timeout_millis=millis, snapshot=self._snapshot(), saves_after=_NO_SAVES, steps_from=_FIRST_STEPS
             )
             whole.MergeFrom(request)
             return whole
 
-        return self.federation.call("DescribeDatasets", timed, DatasetList)
+        page = self.federation.call("DescribeDatasets", timed, DatasetList)
+        if self.snapshot is None and (settled := _settled.get()) is not None:
+            settled.setdefault(self.federation.trust.token, str(page.snapshot))
+        return page
 
 
 def _add_steps(coverage: CoverageProto, page: CoverageProto) -> None:

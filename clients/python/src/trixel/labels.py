@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Hashable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date, timedelta
 from decimal import Context, Decimal
 from typing import Any
@@ -15,6 +15,10 @@ from trixel.v1.model_pb2 import DatasetProto
 
 TIMEDELTA = "timedelta"
 BETWEEN_LABELS, CUT_SHORT = ", ", "... #"
+# Before a dimension's name, in a dataset's metadata.
+COORDINATE = "coordinate:"
+# Keys of a coordinate's encoding, which xarray keeps through selections, and drops once the labels are changed.
+STORED_UNITS, DIGEST, MAY_BE_POSITIONS = "trixel_units", "trixel_digest", "trixel_may_be_positions"
 
 _NO_UNITS = re.compile(r"(?i)|1|-|none|n/a|(level|layer|index|count|number)s?")
 # As in the nodes' class LabelUnits: each quantity and size, its symbols, and its words.
@@ -51,12 +55,16 @@ _DIGITS = Context(12)
 
 @dataclass(frozen=True)
 class Meaning:
-    """`texts` has each number's label. A dataset of an earlier release may have only a `digest` of its labels."""
+    """`texts` has each number's label. A dataset of an earlier release may have only a `digest` of its labels.
+
+    `index` is "file" if the numbers were a coordinate, "none" if they only count positions, and empty if unknown.
+    """
 
     units: str = ""
     time_kind: str = ""
     texts: tuple[tuple[float, str], ...] = ()
     digest: str = ""
+    index: str = field(default="file", compare=False)
 
     @classmethod
     def of(cls, dimension: DatasetProto.Dimension) -> "Meaning":
@@ -101,8 +109,13 @@ class Meaning:
         attributes = {"units": self.units} if self.units and (self.time_kind or not self.is_of_dates) else {}
         if self.time_kind:
             attributes |= {"calendar": self.time_kind} if self.is_of_dates else {"dtype": "timedelta64[ns]"}
-        encoded = xr.Variable(name, list(values), attributes)
-        return xr.decode_cf(xr.Dataset({name: encoded}))[name].variable if self.time_kind else encoded
+        encoded = xr.Variable(name, np.array(values, np.float32 if _are_narrow(values) else None), attributes)
+        if self.time_kind:
+            return xr.decode_cf(xr.Dataset({name: encoded}))[name].variable
+        may_be_positions = not (self.index or self.units or self.digest) and list(values) == list(range(len(values)))
+        notes = {STORED_UNITS: self.units, DIGEST: self.digest, MAY_BE_POSITIONS: may_be_positions}
+        encoded.encoding = {key: each for key, each in notes.items() if each}
+        return encoded
 
     def number_of(self, label: Any) -> Any:
         """A duration in these units. Any other label stays as it is."""
@@ -127,6 +140,14 @@ class Meaning:
 
     def __str__(self) -> str:
         return "text" if self.texts or self.digest else f"in {self.units}" if self.units else "bare numbers"
+
+
+def _are_narrow(values: Sequence[float]) -> bool:
+    """Whether they show that their file had them as float32."""
+    own = np.array(values, float)
+    with np.errstate(over="ignore"):
+        narrow = own.astype(np.float32)
+    return bool((narrow == own).all() and ((narrow.astype(str).astype(float) != own) & (own % 1 != 0)).any())
 
 
 def _decimal(value: float) -> Decimal:

@@ -51,7 +51,7 @@ class Store:
             snapshot = tags[tag]
         if not re.fullmatch(r"[0-9]{1,18}(@[0-9a-f]+)?", name := str(snapshot).strip().lower()):
             raise bad_argument(f"{snapshot!r} is not a version, a snapshot_id or a tag.")
-        return Store(replace(self._catalog, snapshot=name))
+        return Store(replace(self._catalog, snapshot=name, is_view=True))
 
     def without_reuse(self) -> "Store":
         """A view whose jobs say `reuse: false`, and so scan every cell. Their answers are the same."""

@@ -1,10 +1,23 @@
-"""The versions that can still be read, and their tags."""
+"""The versions that can still be read, their tags, and the refusal of values that a newer one has outdated."""
 
 import pandas as pd
 
+from trixel.errors import Refused
 from trixel.rpc.failover import Federation
 from trixel.v1.users_pb2 import ListRequest
 from trixel.v1.versions_pb2 import TagList, VersionInfo, VersionPage
+
+
+class OutdatedError(Refused):
+    """An ingest has changed something that an expression took for given when it was written."""
+
+
+def outdated(what: str, dataset: str) -> OutdatedError:
+    return OutdatedError(
+        "BAD_JOB",
+        f"{what} of '{dataset}' have changed since it was taken from the store. Take it again, and repeat the steps."
+        " To stay at one version, take it from store.at(version).",
+    )
 
 
 def readable(federation: Federation) -> pd.DataFrame:

@@ -139,7 +139,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     def save(self, name: str) -> None:
         """Makes the result a stored dataset, without its passing through this machine."""
-        if self._catalog.snapshot is not None:
+        if self._catalog.is_view:
             raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
         Submission(self._catalog, self._query, str(name)).save(str(name))
 

@@ -4,14 +4,17 @@ from typing import Any
 
 import cftime
 import numpy as np
+import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
 from trixel import times
+from trixel.catalog import Description
 from trixel.cells.positions import Axes, degrees_east
 from trixel.cells.selection import Indices
-from trixel.query.area import MICRO
+from trixel.query.area import MICRO, TURN
 from trixel.query.frames import Shape
+from trixel.result.header import attributes_of
 
 # A dataset has this attribute if its first file's latitudes or longitudes fell: "lat", "lon" or "lat lon".
 DESCENDING_AXES = "descending_axes"
@@ -31,12 +34,34 @@ def dates_of(millis: Indices, shape: Shape) -> NDArray[Any]:
     return np.asarray(cftime.num2date(own, "milliseconds since 1970-01-01", calendar, has_year_zero=True), object)
 
 
-def axes_of(shape: Shape, descending: str) -> tuple[Axes, dict[str, xr.Variable]]:
+def microdegrees(labels: Any) -> NDArray[np.float64]:
+    """As a dataset keeps them. A float32 counts as its shortest decimal: 30.05, and not 30.049999."""
+    own = np.asarray(labels)
+    return np.asarray(((own.astype(str) if own.dtype == np.float32 else own).astype(float) * MICRO).round())
+
+
+def axes_of(description: Description) -> tuple[Axes, dict[str, xr.Variable]]:
+    shape = description.shape
     assert shape.axes
+    descending = str(attributes_of(description.message.dataset.metadata.attributes).get(DESCENDING_AXES, "")).split()
     latitudes, longitudes = (np.array(each, np.int64) for each in shape.axes)
     # With no word from the file, they rise from the grid's seam, which may take them past 180 degrees.
     first = int(longitudes[0]) if shape.first_longitude is None else shape.first_longitude
-    labels = {"lat": latitudes / MICRO, "lon": degrees_east(longitudes, first)}
-    orders = {name: np.argsort(labels[name])[:: -1 if name in descending.split() else 1] for name in shape.space}
-    coordinates = {name: xr.Variable(name, labels[name][order], ATTRIBUTES[name]) for name, order in orders.items()}
+    implied = {"lat": latitudes / MICRO, "lon": degrees_east(longitudes, first)}
+    orders, coordinates = {}, {}
+    for name in shape.space:
+        noted = description.coordinate_attributes(name)
+        dtype, own = np.dtype(np.float32 if noted.get("type") == "float32" else float), implied[name]
+        listed = np.atleast_1d(noted.get("labels", [])).astype(dtype)
+        # A saved result may have a part of its source's axis, or another axis altogether.
+        places = pd.Index(microdegrees(own) % TURN).get_indexer(pd.Index(microdegrees(listed) % TURN))
+        if np.array_equal(np.sort(places[places >= 0]), np.arange(len(own))):
+            orders[name], labels = places[places >= 0], listed[places >= 0]
+        else:
+            orders[name] = np.argsort(own)[:: -1 if name in descending else 1]
+            labels = own[orders[name]]
+            labels = (
+                labels.astype(dtype) if (microdegrees(labels.astype(dtype)) == microdegrees(labels)).all() else labels
+            )
+        coordinates[name] = xr.Variable(name, labels, ATTRIBUTES[name])
     return Axes(latitudes, longitudes, orders), coordinates

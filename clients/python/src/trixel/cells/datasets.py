@@ -97,8 +97,7 @@ def _grid(
     steps = description.steps() if shape.has_time else None
     positions: Positions
     if shape.axes:
-        descending = attributes_of(dataset.metadata.attributes).get(DESCENDING_AXES, "")
-        positions, coordinates = axes_of(shape, str(descending))
+        positions, coordinates = axes_of(description)
         space = tuple(coordinates)
     else:
         first = None if not description.message.units else 0 if steps is None else int(steps[0])
@@ -180,5 +179,7 @@ def _labelled(
     attributes = attributes_of(description.message.dataset.metadata.attributes)
     kept = {key: value for key, value in attributes.items() if key not in (FIRST_LONGITUDE, DESCENDING_AXES)}
     dataset = xr.Dataset({name + "_" * (name in coordinates): each for name, each in data.items()}, coordinates, kept)
+    counted = [name for name in coordinates if description.coordinate_attributes(name).get("index") == "none"]
+    dataset = dataset.drop_vars(counted)
     dataset.encoding["snapshot"] = catalog.snapshot
     return dataset

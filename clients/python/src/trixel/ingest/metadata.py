@@ -1,13 +1,15 @@
 """What a new dataset keeps for people to read, as `trixel dataset create` would take it from a file."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from trixel.cells.axes import DESCENDING_AXES
+from trixel.cells.axes import DESCENDING_AXES, microdegrees
+from trixel.ingest.dimensions import is_text
 from trixel.ingest.positions import Integers, Positions
+from trixel.labels import COORDINATE
 from trixel.query.area import FIRST_LONGITUDE, MICRO, TURN
 from trixel.v1.attribute_pb2 import AttributeProto
 from trixel.v1.model_pb2 import DatasetMetadataProto, EdgesProto
@@ -17,6 +19,7 @@ _KEPT = (
     " source references license comment"
 ).split()
 _MAX_TEXT = 1000
+_MAX_LISTED = 20_000
 _EARTH_RADIUS_MILLIMETRES = 6_371_008_800
 # A narrower gap is taken for that between the columns of a global grid.
 _LEAST_GAP = 5 * MICRO
@@ -26,10 +29,18 @@ def metadata_of(positions: Positions, names: Iterable[str]) -> DatasetMetadataPr
     metadata = DatasetMetadataProto(attributes=_attributes(positions.data.attrs))
     if (first := _first_longitude(positions.data[positions.longitude].values)) is not None:
         metadata.attributes.add(name=FIRST_LONGITUDE, numbers=[first])
-    if positions.descending_axes:
-        metadata.attributes.add(name=DESCENDING_AXES, text=" ".join(positions.descending_axes))
+    if descending := [name for name, labels in positions.given_axes.items() if (labels[1:] < labels[:-1]).all()]:
+        metadata.attributes.add(name=DESCENDING_AXES, text=" ".join(descending))
+    data, further = positions.data, dict[Hashable, None]()
     for name in names:
-        metadata.variables.add(name=name, attributes=_attributes(positions.data[name].attrs))
+        metadata.variables.add(name=name, attributes=_attributes(data[name].attrs))
+        further |= dict.fromkeys(each for each in data[name].dims if each not in positions.dimensions)
+    for name, labels in positions.given_axes.items():
+        metadata.variables.add(name=COORDINATE + name, attributes=_of_axis(labels))
+    for each in further:
+        if each in data.coords or not any(other.dims == (each,) and is_text(other) for other in data.coords.values()):
+            index = AttributeProto(name="index", text="file" if each in data.coords else "none")
+            metadata.variables.add(name=f"{COORDINATE}{each}", attributes=[index])
     if positions.schema.HasField("curvilinear"):
         latitudes, longitudes = (each.reshape(positions.rows_and_columns) for each in positions.per_cell.values())
         metadata.box.CopyFrom(_box(latitudes, longitudes))
@@ -46,6 +57,16 @@ def _attributes(attributes: Mapping[Any, Any]) -> Iterator[AttributeProto]:
             yield AttributeProto(name=name, integers=np.ravel(value).astype(np.int64).tolist())
         elif kind == "f" and np.size(value):
             yield AttributeProto(name=name, numbers=np.ravel(value).tolist())
+
+
+def _of_axis(labels: NDArray[Any]) -> Iterator[AttributeProto]:
+    """Its labels themselves, unless sorted microdegrees give them."""
+    if labels.dtype == np.float32:
+        yield AttributeProto(name="type", text="float32")
+    is_sorted = (labels[1:] > labels[:-1]).all() or (labels[1:] < labels[:-1]).all()
+    is_implied = is_sorted and ((microdegrees(labels) / MICRO).astype(labels.dtype) == labels).all()
+    if not is_implied and len(labels) <= _MAX_LISTED:
+        yield AttributeProto(name="labels", numbers=labels.tolist())
 
 
 def _first_longitude(labels: NDArray[Any]) -> float | None:

@@ -53,7 +53,7 @@ class Positions:
         self.bounds: Integers = np.zeros(0, np.int64)
         self.lost_bounds = ""
         self.stray_bounds = ""
-        self.descending_axes: list[str] = []
+        self.given_axes: dict[str, NDArray[Any]] = {}
         if self.time is not None:
             calendar = getattr(next(iter(data[self.time].values.flat), None), "calendar", "")
             self.schema.calendar = _OWN_CALENDARS.get(calendar, "STANDARD")
@@ -95,8 +95,7 @@ class Positions:
 
     def _sort_axes(self, rows: Integers, columns: Integers) -> None:
         """Northward, and eastward from the widest gap."""
-        given = {"lat": self.data[self.latitude].values, "lon": self.data[self.longitude].values}
-        self.descending_axes = [name for name, labels in given.items() if (labels[1:] < labels[:-1]).all()]
+        self.given_axes = {"lat": self.data[self.latitude].values, "lon": self.data[self.longitude].values}
         northward, eastward = np.argsort(rows), np.argsort(columns)
         eastward = np.roll(eastward, -np.argmax((columns[eastward] - np.roll(columns[eastward], 1)) % TURN))
         self._reorder(self.space[0], northward)

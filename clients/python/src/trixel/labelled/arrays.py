@@ -151,7 +151,7 @@ def _step(
     try:
         with graph.named(name):
             plain_arguments, plain_options = mapped(partial(_unspelled, name, rows.OneSnapshot()), [arguments, options])
-            plain = in_xarray.taken(name, take, plain_arguments, plain_options, job)
+            plain = in_xarray.taken(name, take, plain_arguments, plain_options)
     except (Refused, *in_xarray.ERRORS) as error:
         if job is not None:
             return _of_job(job, operands)

@@ -5,18 +5,21 @@ from contextlib import nullcontext
 from functools import cache
 from typing import Any
 
+import numpy as np
 import xarray as xr
 from xarray.computation.rolling import Coarsen, Rolling
 from xarray.computation.weighted import Weighted
 from xarray.core.groupby import GroupBy
 
 from trixel.errors import Error, Refused, bad_job
-from trixel.labelled import groups, methods, sources
+from trixel.labelled import groups, methods, pairing, selections, sources
 from trixel.lazy.duck import Deferred
 from trixel.lazy.moves import LazyMaskError
 
 GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.LazyGroups
 ERRORS = TypeError, KeyError, IndexError, OverflowError, ValueError
+# Their operands are labels, positions or things to compare, and are not aligned.
+_UNALIGNED = set("sel isel [] drop_sel interp interp_like assign_coords equals identical broadcast_equals copy".split())
 
 
 def mapped(change: Callable[[Any], Any], value: Any) -> Any:
@@ -25,7 +28,8 @@ def mapped(change: Callable[[Any], Any], value: Any) -> Any:
     return type(value)(mapped(change, each) for each in value) if type(value) in (list, tuple) else change(value)
 
 
-def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any], job: Any) -> Any:
+def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    arguments, options = _with_paired_labels(name, arguments, options)
     if any(isinstance(each, GroupBy) for each in arguments):
         # In arithmetic on chunked groups, xarray would give the other operand to Dask.
         arguments = [_deferred(each) for each in arguments]
@@ -39,10 +43,11 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
     if name == "sel" and isinstance(first, xr.DataArray | xr.Dataset):
         others, options = mapped(loaded, [others, options])
         arguments = [first, *others]
-        _check_kinds(first, dict(*others[:1], **options))
-    if name == "sel" and job is not None:
-        parent, labels = sources.with_jobs_selection(first, dict(*others, **options), job)
-        return parent.sel(labels)
+        if len(others) < 2 and not options.keys() & {"method", "tolerance"}:
+            settings = {key: options.pop(key) for key in options.keys() & {"drop"}}
+            indexers = options.pop("indexers", None) or next(iter(others), None) or {}
+            first, labels = selections.selected(first, {**indexers, **options})
+            arguments, others, options = [first, labels], [labels], settings
     if name in ("groupby", "groupby_bins") and (grouping := groups.of_lazy_keys(first, name, others, options)):
         return grouping
     if name in methods.BY_NAME and isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
@@ -69,6 +74,26 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
     return result
 
 
+def _with_paired_labels(name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    if name in _UNALIGNED or (name.startswith("reindex") and (options.get("method") or len(arguments) > 2)):
+        return arguments, options
+    first, *others = arguments
+    if name == "reindex":
+        labels = {**(options.get("indexers") or next(iter(others), None) or {}), **options}
+        like = xr.Dataset(coords={key: np.asarray(labels[key]) for key in first.dims if np.ndim(labels.get(key, 0)) == 1})
+        return [pairing.paired([like, first])[1], *others], options
+    operands: list[Any] = []
+    mapped(operands.append, [arguments, options])
+    # These two give the labels of the result, whichever place they have.
+    leading = [each._original_obj for each in operands if isinstance(each, GroupBy)]
+    leading += [*others, options.get("other")][: name == "reindex_like"]
+    own = [each for each in operands if isinstance(each, xr.DataArray | xr.Dataset)]
+    if len(leading) + len(own) < 2:
+        return arguments, options
+    found = dict(zip(map(id, own), pairing.paired([*leading, *own])[len(leading) :], strict=True))
+    return mapped(lambda each: found.get(id(each), each), [arguments, options])
+
+
 def _deferred(x: Any) -> Any:
     if isinstance(x, xr.Dataset):
         return x.map(_deferred, keep_attrs=True)
@@ -79,13 +104,6 @@ def loaded(x: Any) -> Any:
     if isinstance(x, xr.Dataset):
         return x.map(loaded, keep_attrs=True)
     return x.copy(data=x.values) if isinstance(x, xr.DataArray) and isinstance(x.data, Deferred) else x
-
-
-def _check_kinds(x: xr.DataArray | xr.Dataset, labels: dict[Any, Any]) -> None:
-    """Stored whole numbers are float64 here, and xarray would cast a duration to that."""
-    for name, label in labels.items():
-        if name in x.indexes and x[name].dtype.kind == "f" and getattr(label, "dtype", x[name].dtype).kind in "mM":
-            raise KeyError(f"The labels of '{name}' are bare numbers, so none is {label!r}.")
 
 
 def _check_overlap(result: Any, operands: Sequence[Any]) -> None:

@@ -10,6 +10,7 @@ import xarray as xr
 from trixel import times
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import PinnedCoverage
+from trixel.cells.axes import microdegrees
 from trixel.errors import Refused, bad_job
 from trixel.jobs import Submission
 from trixel.labelled.methods import node_of
@@ -19,7 +20,6 @@ from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, View
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import CURVED, GRID, Placed, used, wrapped
-from trixel.query.area import MICRO
 from trixel.query.compiler import named_entries
 from trixel.query.expression import NULL, Expression, Level, Number, Text, call, rewrite
 from trixel.query.frames import CYCLES, Classes, Reduction, public_name
@@ -129,7 +129,7 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
             own = array[dim].values
             is_same = dim == name and labels.size == len(placed.domain[name])
             if is_same:
-                own = times.millis_of(own) if name == "time" else (own * MICRO).round()
+                own = times.millis_of(own) if name == "time" else microdegrees(own)
                 is_same = np.array_equal(wrapped(own.ravel()) if name == "lon" else own.ravel(), labels.ravel())
         elif name in CYCLES:
             is_same = dim == public_name(name) and np.array_equal(array[dim].values.ravel(), labels.ravel())

@@ -1,8 +1,8 @@
 """Makes plain xarray objects, with lazy values, of stored datasets and of queries."""
 
 from collections.abc import Hashable
-from dataclasses import replace
-from functools import cache, partial
+from dataclasses import dataclass, replace
+from functools import cache, cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -12,7 +12,7 @@ from trixel import cells, saves, times
 from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import Catalog, Description, PinnedCoverage
-from trixel.errors import bad_job
+from trixel.cells.axes import microdegrees
 from trixel.labelled import spellings
 from trixel.lazy import graph, plans
 from trixel.lazy.duck import Deferred
@@ -65,36 +65,54 @@ def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset
             partial(opened.fetch, key),
             opened.at,
             views.described(own.attrs),
+            opened.steps if description.shape.has_time else None,
         )
         variables[key] = xr.Variable(own.dims, Deferred(graph.whole(source)), own.attrs)
     plain = xr.Dataset(
         variables, plain.coords, pinned.describe_again(description.source, wants_coverage=True).attributes()
     )
-    if "time" in plain.dims and (periods := PinnedCoverage(pinned).saved_periods(description.source)):
-        plain = plain.isel(time=slice(*description.steps().searchsorted(periods.span)))
+    if "time" in plain.dims and len(shown := opened.steps(pinned)) < plain.sizes["time"]:
+        plain = plain.isel(time=description.steps().searchsorted(shown))
     return plain, job
 
 
 class _Opened:
-    """A stored grid as it was taken from its store, and as it is at the later snapshots of other operands."""
+    """A stored grid as it was taken from its store, and as it is at the last snapshot that was asked for."""
 
     def __init__(self, catalog: Catalog, description: Description, plain: xr.Dataset) -> None:
-        self._description, self._plain = description, {catalog.version: plain}
+        self._taken = self._later = _Edition(catalog, description, plain)
 
-    def at(self, catalog: Catalog) -> xr.Dataset:
-        if catalog.version not in self._plain:
-            later, steps = catalog.describe_again(self._description.source, wants_steps=True), self._description.steps()
-            if not np.array_equal(later.steps()[: len(steps)], steps):
-                raise bad_job(
-                    f"The steps of '{later.name}' have changed since it was taken from the store. Take it again."
-                )
-            self._plain[catalog.version] = cells.lazy(catalog, later.name, later)
-        return self._plain[catalog.version]
+    def at(self, catalog: Catalog) -> "_Edition":
+        for each in self._taken, self._later:
+            if each.catalog.version == catalog.version:
+                return each
+        description = catalog.describe_again(self._taken.description.source, wants_steps=True)
+        self._later = later = _Edition(catalog, description, cells.lazy(catalog, description.name, description))
+        return later
+
+    def steps(self, catalog: Catalog) -> Values:
+        return self.at(catalog).shown
 
     def fetch(self, name: str, catalog: Catalog, index: Index) -> Values:
+        edition = self.at(catalog)
+        if edition.description.shape.has_time:
+            index = edition.description.steps().searchsorted(self._taken.description.steps()[index[0]]), *index[1:]
         axes = [f"axis{each}" for each in range(index[0].ndim)] if index else []
         picks = tuple(xr.Variable(axes, each).squeeze() for each in index)
-        return np.asarray(self.at(catalog)[name].variable[picks].set_dims(axes))
+        return np.asarray(edition.plain[name].variable[picks].set_dims(axes))
+
+
+@dataclass(frozen=True)
+class _Edition:
+    catalog: Catalog
+    description: Description
+    plain: xr.Dataset
+
+    @cached_property
+    def shown(self) -> Values:
+        """Its steps, without the empty periods at either end of a saved result."""
+        steps, periods = self.description.steps(), PinnedCoverage(self.catalog).saved_periods(self.description.source)
+        return steps[slice(*steps.searchsorted(periods.span))] if periods else steps
 
 
 def _placed(query: Query, like: xr.DataArray, may_move: bool) -> Placed:
@@ -106,7 +124,7 @@ def _placed(query: Query, like: xr.DataArray, may_move: bool) -> Placed:
             labels[name] = graph.along(domain[name], like.dims.index(CURVED[name]), like.ndim)
             continue
         own = like[name].values
-        own = (times.millis_of(own) if name == "time" else (own * MICRO).round()).astype(float)
+        own = (times.millis_of(own) if name == "time" else microdegrees(own)).astype(float)
         own = wrapped(own) if name == "lon" else own
         labels[name] = graph.along(own, like.dims.index(name), like.ndim) if own.ndim else own.reshape((1,) * like.ndim)
         domain[name] = eastward(own.ravel()) if name == "lon" else np.sort(own.ravel())
@@ -154,31 +172,3 @@ def may_move(value: xr.DataArray | xr.Dataset) -> bool:
     return "time" in value.dims and any(
         each.placed and each.placed.may_move for each in plans.sources_of(*nodes_in(value))
     )
-
-
-def with_jobs_selection(parent: Any, labels: dict[Hashable, Any], job: Lazy[Any]) -> tuple[Any, dict[Hashable, Any]]:
-    """Takes those slices that mean more to a job than to xarray, and gives the other labels.
-
-    Latitudes come in either order, longitudes run eastward modulo 360, and a step that is stamped at its end lies in
-    its period.
-    """
-    rest, own = dict(labels), None
-    for name in {"time", *MAP} & {*labels} & {*parent.dims} & {*job.dims}:
-        if name == "time" and not may_move(parent):
-            continue
-        own = own or job.coords
-        if name not in own:
-            continue
-        had, wanted = (
-            times.millis_of(each[name]) if name == "time" else (each[name].values * MICRO).round()
-            for each in (parent, own)
-        )
-        inside = np.isin(wrapped(had), wrapped(wanted)) if name == "lon" else np.isin(had, wanted)
-        if isinstance(label := rest.pop(name), slice) and name == "lon" and len(wanted):
-            if parent[name].sel({name: label}).size != inside.sum():
-                west = wanted[0] if label.start is None else round(float(label.start) * MICRO)
-                parent = parent.assign_coords(lon=parent.lon.copy(data=(west + (had - west) % (360 * MICRO)) / MICRO))
-                parent = parent.isel(lon=np.flatnonzero(inside)).sortby("lon")
-                continue
-        parent = parent.isel({name: np.flatnonzero(inside)})
-    return parent, rest

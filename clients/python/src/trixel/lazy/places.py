@@ -56,7 +56,10 @@ class Placed(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Source(Node):
-    """Values that a query gives. `fetch` reads a stored variable's cells, as a compact array."""
+    """Values that a query gives. `fetch` reads a stored variable's cells, as a compact array.
+
+    `steps` gives that dataset's at a snapshot. `check` refuses a snapshot at which the source would be another.
+    """
 
     catalog: Catalog
     placed: Placed | None
@@ -65,6 +68,7 @@ class Source(Node):
     fetch: Callable[[Catalog, Index], Values] | None = None
     check: Callable[[Catalog], object] = lambda _: None
     description: str = ""
+    steps: Callable[[Catalog], Values] | None = None
 
 
 def reads_cells(node: Node) -> bool:

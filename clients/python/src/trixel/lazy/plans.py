@@ -8,14 +8,15 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from trixel.catalog import Catalog, PinnedCoverage
-from trixel.errors import bad_job
+from trixel.errors import Refused, bad_job
 from trixel.lazy import graph
 from trixel.lazy.fusion import scan_of
-from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, View, Windowed
+from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, Values, View, Windowed
 from trixel.lazy.lowering import LackingError, Lowering
-from trixel.lazy.places import Placed, Source
+from trixel.lazy.places import Placed, Source, used
 from trixel.query.expression import Aggregate
 from trixel.query.model import Query
+from trixel.versions import outdated
 
 # Reduced values up to this many are finished here, which is quicker than a stage.
 _FEW = 2**20
@@ -36,17 +37,59 @@ def origin_of(node: Node) -> str:
 
 
 def catalog_of(*roots: Node) -> Catalog | None:
-    """At the newest of the snapshots at which the sources were taken from their store."""
+    """At the newest version, unless the sources are of a view. It is refused if the graph does not hold there."""
     if not (sources := sources_of(*roots)):
         return None
-    newest = max((each.catalog for each in sources), key=lambda each: each.version or 0)
-    is_pinned = any(each.is_of_a_view for each in sources)
-    for source in sources:
-        is_apart = source.catalog.federation.trust.token != newest.federation.trust.token
-        if is_apart or (is_pinned and source.catalog.version != newest.version):
-            raise bad_job("A job reads one snapshot of one federation. Take all operands from the same store.")
-        source.check(newest)
-    return replace(newest, may_reuse=all(each.catalog.may_reuse for each in sources))
+    first = next((each for each in sources if each.catalog.is_view), sources[0])
+    if any(each.catalog.federation.trust.token != first.catalog.federation.trust.token for each in sources):
+        raise _apart()
+    catalog = first.catalog.newest(first.name)
+    for each in sources if catalog.is_view else ():
+        if each.catalog.newest(each.name).version != catalog.version:
+            raise _apart()
+    check(catalog, *roots)
+    return replace(catalog, may_reuse=all(each.catalog.may_reuse for each in sources))
+
+
+def _apart() -> Refused:
+    return bad_job("A job reads one snapshot of one federation. Take all operands from the same store.")
+
+
+def check(catalog: Catalog, *roots: Node) -> None:
+    """Refuses a graph that shows other steps than a snapshot has, or that rests on values which differ there."""
+    views: dict[Source, list[View]] = {}
+    for each in graph.walk(*roots):
+        if isinstance(each, View) and isinstance(each.source, Source):
+            views.setdefault(each.source, []).append(each)
+    spans: dict[str, list[tuple[float, float]]] = {}
+    changes: dict[str, list[Values]] = {}
+    for source, own in views.items():
+        source.check(catalog)
+        if source.steps and source.catalog.version != catalog.version:
+            shown = source.steps(source.catalog)
+            spans.setdefault(source.name, []).extend(_span(each, shown) for each in own)
+            changes.setdefault(source.name, []).append(np.setxor1d(shown, source.steps(catalog)))
+    for name, changed in changes.items():
+        # One job visits all steps between its views' too.
+        (starts, ends), stamps = zip(*spans[name], strict=True), np.concatenate(changed)
+        if ((min(starts) <= stamps) & (stamps < max(ends))).any():
+            raise outdated("The steps", name)
+
+
+def _span(view: View, shown: Values) -> tuple[float, float]:
+    """The times at which a new step might have been selected too: up to the next that were not, or a slice's ends."""
+    assert isinstance(view.source, Source) and view.source.placed
+    stamps = used(view.source.placed.seen_by(view).labels["time"]) if view.size else np.zeros(0)
+    start, end = -np.inf, np.inf
+    for name, low, high in getattr(view, "slices", ()):
+        if name == "time":
+            start, end = start if low is None else max(start, low), end if high is None else min(end, high)
+    if not len(stamps):
+        return start, end
+    first, last = stamps[0], stamps[-1]
+    start = max(start, (shown[shown < first] + 1.0).max(initial=-np.inf))
+    end = min(end, shown[shown > last].astype(float).min(initial=np.inf))
+    return min(start, first), max(end, last + 1)
 
 
 class Fetch(NamedTuple):

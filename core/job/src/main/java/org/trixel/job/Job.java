@@ -247,6 +247,11 @@ public final class Job {
         return driver;
     }
 
+    /** The one that its {@code grid} names, if that names one. */
+    Optional<Dataset> gridDataset() {
+        return gridDataset;
+    }
+
     /** The driver's layers that the job uses, ascending. */
     public int[] driverLayers() {
         return driverLayers.clone();

@@ -115,7 +115,11 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
                 .collect(Collectors.toMap(
                         ResultLayout.Entry::name,
                         entry -> Map.of("long_name", Ascii.truncate(entry.longName(), MAX_LONG_NAME, "..."))));
-        DatasetMetadata metadata = new DatasetMetadata(Map.of(), names, Optional.empty(), 0);
+        DatasetMetadata metadata = new DatasetMetadata(Map.of(), names, Optional.empty(), 0)
+                .withDimensionsOf(job.driver().metadata());
+        if (!group.get("degrees").isPresent()) {
+            metadata = metadata.withAxesOf(job.gridDataset().orElse(job.driver()).metadata());
+        }
         return new Stage(name, job, new Dataset(name, schema, ANY_REACH, marks.readerOptions()).with(metadata), grid);
     }
 

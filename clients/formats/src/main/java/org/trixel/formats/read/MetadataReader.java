@@ -5,13 +5,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
-import org.trixel.formats.read.cf.AxisOrder;
+import org.trixel.formats.read.cf.AxisLabels;
 import org.trixel.formats.read.cf.LongitudeLabels;
 import org.trixel.mesh.Distance;
 import org.trixel.model.cells.CellPositions;
@@ -65,35 +66,43 @@ final class MetadataReader {
         for (int i = 0; i < variables.size(); i++) {
             described.put(variables.get(i).name(), keptOf(attributes.get(i), MAX_CHARACTERS / variables.size()));
         }
-        described.values().removeIf(Map::isEmpty);
         Map<String, Object> own = keptOf(source.arrays().globalAttributes(), MAX_CHARACTERS);
         for (FileArray array : source.arrays().arrays()) {
             if (array.path().equals(source.cells().sources().longitude())) {
-                LongitudeLabels.first(array).ifPresent(first -> own.put("first_longitude", first));
+                LongitudeLabels.first(array).ifPresent(first -> own.put(DatasetMetadata.FIRST_LONGITUDE, first));
             }
         }
         if (source.schema().geometry() instanceof RectilinearGrid) {
             List<String> descending = new ArrayList<>();
-            if (descends(source.cells().sources().latitude())) {
-                descending.add("lat");
-            }
-            if (descends(source.cells().sources().longitude())) {
-                descending.add("lon");
+            for (FileArray array : source.arrays().arrays()) {
+                boolean isLatitude = array.path().equals(source.cells().sources().latitude());
+                if (isLatitude || array.path().equals(source.cells().sources().longitude())) {
+                    String name = isLatitude ? "lat" : "lon";
+                    AxisLabels labels = AxisLabels.of(array);
+                    described.put(DatasetMetadata.COORDINATE + name, labels.attributes());
+                    if (labels.descends()) {
+                        descending.add(name);
+                    }
+                }
             }
             if (!descending.isEmpty()) {
-                own.put("descending_axes", String.join(" ", descending));
+                Collections.sort(descending);
+                own.put(DatasetMetadata.DESCENDING_AXES, String.join(" ", descending));
             }
         }
+        variables.stream()
+                .flatMap(variable -> variable.dimensions().stream())
+                .filter(dimension -> dimension.equals(dimension.bare()))
+                .map(Variable.Dimension::name)
+                .forEach(name -> described.putIfAbsent(
+                        DatasetMetadata.COORDINATE + name, Map.of("index", hasAxis(name) ? "file" : "none")));
+        described.values().removeIf(Map::isEmpty);
         return new DatasetMetadata(own, described, box.build(), spacing());
     }
 
-    private boolean descends(String axis) throws IOException {
-        for (FileArray array : source.arrays().arrays()) {
-            if (array.path().equals(axis)) {
-                return AxisOrder.descends(array);
-            }
-        }
-        return false;
+    private boolean hasAxis(String dimension) {
+        return source.arrays().arrays().stream()
+                .anyMatch(array -> array.isAxis() && array.name().equals(dimension));
     }
 
     private static Map<String, Object> keptOf(ArrayAttributes attributes, int characters) {
