@@ -50,8 +50,8 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
             arguments, others, options = [first, labels], [labels], settings
     if name in ("groupby", "groupby_bins") and (grouping := groups.of_lazy_keys(first, name, others, options)):
         return grouping
-    if name in methods.BY_NAME and isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
-        if (result := methods.BY_NAME[name](*arguments, **options)) is not NotImplemented:
+    if isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
+        if (result := methods.replaced(name, arguments, options)) is not NotImplemented:
             return result
     # xarray cannot do some things with chunked arrays. Keys and indexers are then computed first, or else all.
     attempts: tuple[Callable[[], Any], ...] = (
@@ -80,7 +80,9 @@ def _with_paired_labels(name: str, arguments: Sequence[Any], options: dict[str, 
     first, *others = arguments
     if name == "reindex":
         labels = {**(options.get("indexers") or next(iter(others), None) or {}), **options}
-        like = xr.Dataset(coords={key: np.asarray(labels[key]) for key in first.dims if np.ndim(labels.get(key, 0)) == 1})
+        like = xr.Dataset(
+            coords={key: np.asarray(labels[key]) for key in first.dims if np.ndim(labels.get(key, 0)) == 1}
+        )
         return [pairing.paired([like, first])[1], *others], options
     operands: list[Any] = []
     mapped(operands.append, [arguments, options])
