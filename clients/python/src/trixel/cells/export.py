@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import lru_cache
+from types import SimpleNamespace
 from typing import Self, TypeVar
 
 import numpy as np
@@ -13,7 +14,7 @@ from google.protobuf.message import Message
 from numpy.typing import NDArray
 
 from trixel.catalog import Catalog, Description
-from trixel.errors import Error
+from trixel.errors import Error, Refused
 from trixel.query.area import HALF_TURN, POLE
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.rpc.node import Node, Reply
@@ -102,7 +103,7 @@ class Export:
 
     def _request(self, window: ExportWindow, millis: int) -> ExportListRequest:
         return ExportListRequest(
-            id=self.id, dataset=self.dataset, snapshot=self.snapshot, window=window, timeout_millis=millis
+            id=_in_use(self.id).id, dataset=self.dataset, snapshot=self.snapshot, window=window, timeout_millis=millis
         )
 
     def _cells_request(
@@ -124,6 +125,18 @@ class Export:
         return self._attempt(ask)
 
     def _attempt(self, ask: Callable[[Node, int], T]) -> T:
+        used = (current := _in_use(self.id)).id
+        try:
+            return self._attempt_once(ask)
+        except Refused as refusal:
+            if refusal.code != "UNKNOWN_JOB":
+                raise
+        # The export's record has expired, which spends its id. The snapshot may well be there still.
+        if current.id == used:
+            current.id = str(uuid.uuid4())
+        return self._attempt_once(ask)
+
+    def _attempt_once(self, ask: Callable[[Node, int], T]) -> T:
         with _requests_of_process:
             timeout = IdleTimeout(self.federation.timeout_seconds)
             return self.federation.attempt(
@@ -155,3 +168,9 @@ class _Slab:
 def _id_for(*_: object) -> str:
     """Each new id costs an entry in the catalog's log, so a dataset that is opened again keeps its own."""
     return str(uuid.uuid4())
+
+
+@lru_cache(1024)
+def _in_use(first: str) -> SimpleNamespace:
+    """Its `id` is the one that has taken the first's place, if that has expired."""
+    return SimpleNamespace(id=first)

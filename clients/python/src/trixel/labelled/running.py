@@ -126,8 +126,8 @@ def _in_jobs_terms(plain: Any, name: str) -> Values | None:
             times.millis_of(own).astype(float) if all(isinstance(each, times.DATE_TYPES[1:]) for each in own) else None
         )
     if name in MAP:
-        places = microdegrees(own) if own.dtype.kind in "iuf" else None
-        return wrapped(places) if name == "lon" and places is not None else places
+        degrees = microdegrees(own) if own.dtype.kind in "iuf" else None
+        return wrapped(degrees) if name == "lon" and degrees is not None else degrees
     for source in plans.sources_of(*nodes_in(plain)):
         if source.placed and (level := source.placed.query.levels().get(name)):
             known = pd.Index(labels_of(level))

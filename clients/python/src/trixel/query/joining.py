@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import replace
 
 from trixel.errors import bad_job
+from trixel.query import logic
 from trixel.query.expression import Call, Expression, Level, Text, call, rewrite
 from trixel.query.frames import Cells, Join, Stage, Variable
 from trixel.query.grouping import as_reduction
@@ -46,7 +47,9 @@ def matched(partner: Query, driver: Query, options: Mapping[str, str | float]) -
     if cells == Cells(cells.source) and len(variables) == len(partner.entries):
         join = Join(cells.source, tuple(options.items()))
         entries = {name: replace(entry, join=join) for name, entry in variables.items()}
-        return Query(driver.on_cells()[0], entries, driver.pooling)
+        # A condition is false where it has no partner.
+        tests = {name: logic.truth(entry) for name, entry in entries.items() if logic.is_boolean(entry)}
+        return Query(driver.on_cells()[0], entries | tests, driver.pooling)
     if isinstance(cells.source, Stage):
         return matched(as_reduction(partner), driver, options)
     raise bad_job(
