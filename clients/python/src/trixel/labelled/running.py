@@ -11,6 +11,7 @@ import xarray as xr
 from trixel import times
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import PinnedCoverage
+from trixel.cells.axes import microdegrees
 from trixel.errors import Refused, bad_job
 from trixel.jobs import Submission
 from trixel.labelled.methods import node_of
@@ -20,7 +21,6 @@ from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, Values, View
 from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import CURVED, GRID, Placed, used, wrapped
-from trixel.query.area import MICRO
 from trixel.query.compiler import named_entries
 from trixel.query.expression import NULL, Expression, Level, Number, Text, call, rewrite
 from trixel.query.frames import CYCLES, MAP, Classes, Reduction, public_name
@@ -126,8 +126,8 @@ def _in_jobs_terms(plain: Any, name: str) -> Values | None:
             times.millis_of(own).astype(float) if all(isinstance(each, times.DATE_TYPES[1:]) for each in own) else None
         )
     if name in MAP:
-        microdegrees = (own.astype(float) * MICRO).round() if own.dtype.kind in "iuf" else None
-        return wrapped(microdegrees) if name == "lon" and microdegrees is not None else microdegrees
+        degrees = microdegrees(own) if own.dtype.kind in "iuf" else None
+        return wrapped(degrees) if name == "lon" and degrees is not None else degrees
     for source in plans.sources_of(*nodes_in(plain)):
         if source.placed and (level := source.placed.query.levels().get(name)):
             known = pd.Index(labels_of(level))
