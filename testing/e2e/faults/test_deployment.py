@@ -180,7 +180,7 @@ def test_a_join_whose_node_never_started_can_be_taken_back(tmp_path, monkeypatch
         start(out / "oslo-1")
         trixel("resume", folder=out).succeeded()
         start(handed_out)
-        eventually(lambda: re.search("removed|revoked", (handed_out / "log").read_text()), "its key is refused")
+        eventually(lambda: "has left the federation" in (handed_out / "log").read_text(), "its key is refused")
         assert [node["name"] for node in trixel("status", json=True, env=env).json()["nodes"]] == ["oslo-1"]
 
         trixel("member", "join", "oslo", "127.0.78.4", folder=restored).succeeded()

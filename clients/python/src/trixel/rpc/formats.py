@@ -1,6 +1,7 @@
 """Keeps a request from a node of an earlier release, which would pass over the fields that it does not know."""
 
 from collections.abc import Iterator
+from typing import Any
 
 from google.protobuf.message import Message
 
@@ -25,7 +26,7 @@ def _known_to(node: Node) -> int:
 def _needed_by(message: Message) -> Iterator[tuple[int, str]]:
     """The first format and the name of each field that it cannot do without. See the class FormatMarks."""
     for field, value in message.ListFields():
-        marks = field.GetOptions().Extensions
+        marks: Any = field.GetOptions().Extensions
         is_off = field.type in (field.TYPE_BOOL, field.TYPE_ENUM) and not value
         if is_off or marks[dispensable]:
             continue
