@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import importlib
 import os
 import subprocess
 import time
@@ -11,7 +12,7 @@ import pytest
 import yaml
 
 from .bare import client, error_code, grpc, new_id
-from .cluster import REPOSITORY, Outcome
+from .cluster import REPOSITORY, Outcome, trixel
 from .files import write_grid
 
 
@@ -31,6 +32,12 @@ def promise(is_kept, seen):
         raise BrokenPromise(str(seen))
 
 
+def chance(has_come_about, what):
+    """For a set-up that rests on timing. A run that misses it shows nothing."""
+    if not has_come_about:
+        pytest.skip(f"this run missed the moment when {what}")
+
+
 def within(seconds, condition):
     """Whether the condition came true in that time."""
     deadline = time.monotonic() + seconds
@@ -42,10 +49,11 @@ def within(seconds, condition):
 
 
 @contextlib.contextmanager
-def running(cluster, *arguments, node=None, user=None):
+def running(cluster, *arguments, node=None, nodes=(), user=None):
     """A client's command, which is killed at the end of the `with`."""
     env = os.environ | cluster.env()
-    env |= {"TRIXEL_URL": cluster.node(node)["url"]} if node else {}
+    if listed := [node] if node else nodes:
+        env["TRIXEL_URL"] = ",".join(cluster.node(name)["url"] for name in listed)
     env |= {"TRIXEL_USER": user} if user else {}
     pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen([REPOSITORY / "trixel", *map(str, arguments)], env=env, text=True, **pipes) as process:
@@ -76,6 +84,17 @@ def load(cluster, name, file, **options):
     """Without the reference, for data that is large or that no answer is compared with."""
     cluster.call("dataset", "create", name, like=file, **options).succeeded()
     cluster.call("ingest", name, file).succeeded()
+
+
+def connect(cluster, *nodes, token=None, **options):
+    """The Python client, through those nodes or through all."""
+    urls = ",".join(cluster.node(name)["url"] for name in nodes) or cluster.env()["TRIXEL_URL"]
+    return importlib.import_module("trixel").connect(urls, token or cluster.env()["TRIXEL_TOKEN"], **options)
+
+
+def cut_off(cluster, site):
+    for other in set(cluster.sites()) - {site}:
+        trixel("cluster", "partition", site, other, dir=cluster.folder).succeeded()
 
 
 def total_of(name, end="2016-01-02"):

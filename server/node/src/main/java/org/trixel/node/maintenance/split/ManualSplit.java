@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
+import org.trixel.model.dataset.TileSize;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
@@ -107,6 +109,9 @@ public final class ManualSplit {
     private void check(Tile tile) {
         TileMap map = catalog.view().tileMap();
         shape.childrenOf(tile);
+        if (map.tilings().sizeOf(tile) != TileSize.BASE) {
+            catalog.requireFormat(Feature.LONG_TILES, "A split of long tiles", CATALOG_TIMEOUT);
+        }
         if (shape.parts() > 1 && !map.tilings().splitsInTime(tile)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Long tiles can be split only in space.");
         }
