@@ -76,6 +76,8 @@ public enum Feature {
     RACKS(10),
     SPARED_LEADER(10),
 
+    /** A dataset that was altered is kept, even if its first save fails. */
+    ALTERED_BEFORE_FIRST_SAVE(11),
     /** Ingests are taken only from readers of files that are not known to misread. */
     PRESENT_READERS(11),
     /** A {@code noleap} step of any length that is stamped with its end, 1 March, counts on 28 February. */

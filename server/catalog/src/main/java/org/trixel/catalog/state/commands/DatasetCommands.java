@@ -25,6 +25,7 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Feature;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DatasetProto;
@@ -217,6 +218,10 @@ final class DatasetCommands {
     private long update(Dataset dataset, Consumer<DatasetProto.Builder> change) {
         Command.Create.Builder record = stored(dataset.name()).toBuilder();
         change.accept(record.getDatasetBuilder());
+        if (Feature.ALTERED_BEFORE_FIRST_SAVE.isIn(transition.head().getFormat())) {
+            // Another attempt at its first save would create it again without this change.
+            UnsavedDatasets.forget(transition, dataset.id());
+        }
         return put(record.build());
     }
 
