@@ -364,6 +364,29 @@ def test_the_tile_map_gives_up_an_earlier_date(page):
     assert page.get_by_role("cell").count() == 0
 
 
+def test_empty_tiles_hide_no_long_one(page):
+    def leaf(trixel, size):
+        return {"report": {"tile": {"trixel": str(trixel)}, "bytes": str(size), "load": 0}}
+
+    leaves = [leaf(root, 5000) for root in range(8, 16)] + [leaf(base, 0) for base in range(128, 256)]
+    reply = {"leaves": leaves, "tileLevel": 2, "splits": 0, "pendingSplits": 0, "pendingMoves": 0}
+    page.route("**/api/ShowMap", lambda route: route.fulfill(body=json.dumps(reply) + "\n"))
+    page.get_by_role("link", name="Tiles").click()
+    page.get_by_label("Map").hover(position={"x": 200, "y": 100})
+    expect(page.locator(".reading")).to_contain_text("5 kB", timeout=20_000)
+
+
+def test_cells_are_a_table_with_every_digit_and_no_address(page, store):
+    job = {"from": "track", "group": {"cells": "each"}, "compute": {"when": "max(time)", "wind": "max(track.wind)"}}
+    job["time"] = ["2015-01-01", "2016-01-01"]
+    run(page, **job)
+    expected = store.query(job).compute()
+    cells = page.locator("table", has_text="when").get_by_role("row").nth(2).get_by_role("cell")
+    expect(cells).to_have_count(3)
+    assert [float(text) for text in cells.all_inner_texts()] == [1, expected.when[1], expected.wind[1]]
+    assert page.get_by_role("button", name="Copy Zarr address").count() == 0
+
+
 def test_a_series_is_a_line(page):
     run(page, group={"time": "step"})
     expect(page.locator("svg.chart > path")).to_have_attribute("d", re.compile("^M[^L]+(L[^L]+){11}$"))

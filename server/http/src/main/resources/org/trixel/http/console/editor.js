@@ -42,9 +42,19 @@ export async function editorPage(page, dataset) {
     clear();
     target.disabled = true;
     const { job, zarrUrl } = await call("Submit", { ...submission(), detached: true }).finally(() => (target.disabled = false));
-    address.replaceChildren(controls(button("Copy Zarr address", () => navigator.clipboard.writeText(zarrUrl))));
+    function offerAddress({ axes }) {
+      if (axes.some((axis) => "cells" in axis)) return;
+      address.replaceChildren(controls(button("Copy Zarr address", () => navigator.clipboard.writeText(zarrUrl))));
+    }
     Object.assign(cancel, { hidden: false, onclick: () => call("CancelJob", { job, ...TIMEOUT }) });
-    await follow(job, counters, picture).finally(() => (cancel.hidden = true));
+    try {
+      await follow(job, counters, picture, offerAddress);
+    } catch (error) {
+      if (error.name !== "AbortError") address.replaceChildren();
+      throw error;
+    } finally {
+      cancel.hidden = true;
+    }
   }
 
   async function explain() {

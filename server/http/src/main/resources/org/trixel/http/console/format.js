@@ -7,6 +7,7 @@ export const count = d3.format(",");
 export const tick = d3.format(",.15~g");
 export const bytes = (size) => d3.format(".3~s")(size).replace(/[kMGTP]?$/, " $&B");
 export const number = (value) => (Number.isNaN(value) ? "missing" : d3.format(Number.isInteger(value) ? "d" : ".6~g")(value));
+export const exact = (value) => (Number.isNaN(value) ? "missing" : String(value));
 
 export function time(millis, calendar = "STANDARD") {
   const [standard, clock] = new Date(+millis).toISOString().split("T");

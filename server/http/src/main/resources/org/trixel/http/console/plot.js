@@ -9,6 +9,7 @@ const MAX_ROWS = 500;
 export function plot(result) {
   const { axes, entries } = result;
   if (entries[0].values.length === 0) return note("The result has no groups.");
+  if (isTableOfCells(result)) return cellTable(result);
   if (entries[0].values.length === 1) return loneGroup(result);
 
   const view = viewOf(result);
@@ -37,6 +38,18 @@ export function plot(result) {
   });
   update();
   return element("div", {}, controls(variable, ...[...picked.keys()].map(slider)), caption, view.node);
+}
+
+const isTableOfCells = ({ axes }) => axes.some((axis) => axis.kind === "cells");
+
+/** A row for each cell and group, with every digit, since its columns are often times and positions. */
+function cellTable({ axes, entries }) {
+  const labelsAt = (place) =>
+    axes.reduceRight(([rest, labels], { values, label }) => [Math.floor(rest / values.length), [label(rest % values.length), ...labels]], [place, []])[1];
+  const count = entries[0].values.length;
+  const rows = d3.range(Math.min(count, MAX_ROWS)).map((place) => [...labelsAt(place), ...entries.map(({ values }) => format.exact(values[place]))]);
+  const names = [...axes, ...entries].map(({ name }) => name);
+  return element("div", {}, table(names, rows), count > MAX_ROWS ? note(`These are the first ${MAX_ROWS}.`) : "");
 }
 
 const unitsOf = ({ attributes }) => (attributes.get("units") ?? "").replace(/^1$/, "");

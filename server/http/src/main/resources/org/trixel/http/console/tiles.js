@@ -20,8 +20,11 @@ export async function tilesPage(page) {
   function draw() {
     if (!reply) return;
     const tiles = reply.leaves.map((leaf) => leaf.report);
-    const greatest = d3.rollups(tiles, (same) => d3.max(same, measure.of), (each) => +each.tile.trixel).sort(([a], [b]) => a - b);
-    const layer = shapeLayer(greatest.map(([id]) => trixel(id)), greatest.map(([, value]) => value), measure.format);
+    const own = d3.rollup(tiles, (same) => d3.max(same, measure.of), (each) => +each.tile.trixel);
+    // Smaller trixels are painted over the larger ones of long tiles, and must not hide those.
+    const greatestOver = (id) => (id < 8 ? 0 : Math.max(own.get(id) ?? 0, greatestOver(Math.floor(id / 4))));
+    const ids = d3.sort(own.keys());
+    const layer = shapeLayer(ids.map((id) => trixel(id)), ids.map(greatestOver), measure.format);
     map.show({ ...layer, format: measure.format });
     const rows = d3.sort(tiles, (each) => -measure.of(each)).slice(0, ROWS)
       .map((each) => [each.tile.trixel, startOf(each.tile), ...MEASURES.map((column) => column.format(column.of(each)))]);
@@ -50,7 +53,7 @@ export async function tilesPage(page) {
     draw();
   });
   const date = element("label", {}, "Date", element("input", { type: "date", onchange: ({ target }) => load(target.valueAsNumber) }));
-  const meaning = note("Each trixel shows its greatest tile. Load is the processor time of recent scans.");
+  const meaning = note("Each trixel shows the greatest tile that covers it. Load is the processor time of recent scans.");
   page.append(sized("large", panel("Tile map", controls(by, date), meaning, map.node)), panel("Hottest tiles", summary));
 }
 
