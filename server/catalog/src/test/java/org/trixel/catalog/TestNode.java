@@ -90,7 +90,8 @@ final class TestNode implements AutoCloseable {
                     settings,
                     root.resolve(self.name()),
                     permit(root, self.name(), seedMembers.initialMembers()),
-                    new HeldPieces(Files.exists(pieces(root, self.name())), root.resolve(self.name() + ".origin")),
+                    new HeldPieces(
+                            Files.exists(pieces(root, self.name())), root.resolve(self.name() + ".origin"), List.of()),
                     member -> channels.computeIfAbsent(member, _ -> dialer.dial(member.host(), member.port())),
                     () -> {},
                     diskHasFailed::get,

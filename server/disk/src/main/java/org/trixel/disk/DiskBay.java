@@ -42,6 +42,7 @@ final class DiskBay {
     private final Path path;
     private final Settings settings;
     private final DiskRecovery recovery;
+    private final OriginFile origin;
     private final Events events;
     private final DiskCalls calls;
     private final List<Thread> threads;
@@ -63,7 +64,8 @@ final class DiskBay {
     private int errorsInARow;
     private int goodProbes;
 
-    DiskBay(Path path, Settings settings, DiskRecovery recovery, Events events) {
+    DiskBay(Path path, Settings settings, DiskRecovery recovery, OriginFile origin, Events events) {
+        this.origin = origin;
         this.path = path;
         this.settings = settings;
         this.recovery = recovery;
@@ -162,7 +164,7 @@ final class DiskBay {
     }
 
     private void bringIntoUse() throws IOException {
-        MountedDisk disk = MountedDisk.open(path, settings, calls, recovery.roster());
+        MountedDisk disk = MountedDisk.open(path, settings, calls, recovery.roster(), origin);
         mounted = disk;
         synchronized (this) {
             volume = disk.volume();
@@ -170,7 +172,8 @@ final class DiskBay {
         if (!recovery.volumes().add(disk.volume())) {
             throw new MountedDisk.Unfit("it has the label of another listed disk");
         }
-        recovery.run(disk.volume());
+        disk.claim();
+        recovery.run(disk.volume(), disk.label());
         boolean hadFailed;
         synchronized (this) {
             if (disk.volume().isLost()) {
@@ -225,15 +228,13 @@ final class DiskBay {
         }
     }
 
-    /** Waits for the volume's last calls, so that no late write can pass a recovery. */
     private void release() {
         MountedDisk disk = mounted;
         mounted = null;
         goodProbes = 0;
         if (disk != null) {
-            disk.volume().files().abandon();
             try {
-                disk.volume().close();
+                disk.close();
             } catch (IOException | UncheckedIOException e) {
                 LOG.debug("The files of {} did not close", path, e);
             }

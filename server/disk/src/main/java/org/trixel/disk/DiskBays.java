@@ -21,8 +21,9 @@ final class DiskBays implements AutoCloseable {
             // If the node's own folder is new and its disks are not, a bare folder among them may be a mount point.
             recovery.roster().note(isAnyLabelled(settings.listed()) ? paths : List.of());
         }
+        OriginFile origin = new OriginFile(settings.listed().originFile());
         bays = paths.stream()
-                .map(path -> new DiskBay(path, settings, recovery, events))
+                .map(path -> new DiskBay(path, settings, recovery, origin, events))
                 .toList();
         bays.forEach(DiskBay::start);
     }
@@ -54,6 +55,15 @@ final class DiskBays implements AutoCloseable {
     /** Returns once each disk is in use or has failed. */
     void awaitSettled() {
         bays.forEach(bay -> bay.settled().join());
+    }
+
+    /** For a start. Two processes of one node would give out the same numbers, even on disks that they did not share. */
+    void checkNoneIsLocked() throws IOException {
+        for (DiskReport disk : reports()) {
+            if (disk.fault().equals(MountedDisk.LOCKED)) {
+                throw new IOException("another process is using the disk " + disk.path());
+            }
+        }
     }
 
     /** Before the index is opened anew. See {@link DiskBay#recoverAgain}. */

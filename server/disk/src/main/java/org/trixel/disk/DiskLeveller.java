@@ -71,6 +71,7 @@ final class DiskLeveller {
         long before = held.getOrDefault(source, Long.MAX_VALUE);
         boolean hasTaker = held.entrySet().stream()
                 .anyMatch(other -> other.getValue() < before - before / TOLERANCE
+                        && !other.getKey().room().isReadOnly()
                         && other.getKey().room().freeSpace().fitsPieces(live));
         if (!hasTaker) {
             return false;

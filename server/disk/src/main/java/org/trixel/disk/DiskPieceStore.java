@@ -46,6 +46,7 @@ public final class DiskPieceStore implements PieceStore {
     private final Closer resources;
     private final DiskRoom room;
     private final DiskRoster roster;
+    private final OlderFolderMark olderFolder;
     private final Volumes volumes;
     private final DiskBays bays;
     private final SegmentInventory inventory;
@@ -112,7 +113,9 @@ public final class DiskPieceStore implements PieceStore {
         this.resources = resources;
         this.room = new DiskRoom(folder, disk, freeSpace);
         lock(folder.resolve("lock"));
-        this.roster = new DiskRoster(folder.resolve("disks"));
+        this.roster =
+                new DiskRoster(folder.resolve("disks"), settings.surroundings().firstSegmentNumber());
+        this.olderFolder = new OlderFolderMark(folder.resolve("older-than-disks"));
         SegmentFiles segments = new SegmentFiles(
                 DurableFiles.createFolder(folder.resolve("segments")),
                 new DiskCalls(),
@@ -131,7 +134,8 @@ public final class DiskPieceStore implements PieceStore {
         resources.register(queue::close);
         this.rewriter = new SegmentRewriter(volumes, inventory, queue, appender, this::announceRebuilt);
         this.leveller = new DiskLeveller(volumes, inventory, rewriter);
-        this.bays = new DiskBays(settings, new DiskRecovery(volumes, inventory, queue, roster), new DiskBay.Events() {
+        DiskRecovery recovery = new DiskRecovery(volumes, inventory, queue, roster, olderFolder);
+        this.bays = new DiskBays(settings, recovery, new DiskBay.Events() {
             @Override
             public void lost() {
                 announceLoss();
@@ -144,6 +148,8 @@ public final class DiskPieceStore implements PieceStore {
         });
         resources.register(bays::close);
         bays.awaitSettled();
+        bays.checkNoneIsLocked();
+        recovery.noteDeletedSegments();
     }
 
     private void loadIndex() throws IOException {
@@ -297,6 +303,20 @@ public final class DiskPieceStore implements PieceStore {
             inventory.noteScrubMark(mark);
             inventory.beginSaving();
         });
+    }
+
+    @Override
+    public Optional<Path> olderFolderMark() {
+        return volumes.areListed() && olderFolder.isSet() ? Optional.of(olderFolder.file()) : Optional.empty();
+    }
+
+    @Override
+    public void clearOlderFolderMark() {
+        try {
+            olderFolder.clear();
+        } catch (IOException e) {
+            throw failure("change", folder, e);
+        }
     }
 
     @Override

@@ -7,17 +7,27 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Crash recovery by log replay for one listed disk, at a start or when it returns. Each segment is read from where the
  * index left off, on the disk's own threads, so all disks recover at once and the store works meanwhile. A segment becomes
  * known in the same step in which its records are indexed: before that it would look dead.
  */
-record DiskRecovery(Volumes volumes, SegmentInventory inventory, GroupCommitQueue queue, DiskRoster roster) {
-    void run(Volume volume) throws IOException {
+record DiskRecovery(
+        Volumes volumes,
+        SegmentInventory inventory,
+        GroupCommitQueue queue,
+        DiskRoster roster,
+        OlderFolderMark olderFolder) {
+    void run(Volume volume, DiskLabel label) throws IOException {
         SegmentFiles files = volume.files();
         NavigableMap<Integer, Long> found = files.list();
         if (!found.isEmpty()) {
+            if (!roster.hasReserved(found.lastKey())
+                    || !(roster.hasUsed(label) || queue.call(() -> hasIndexed(volume, found.keySet())))) {
+                olderFolder.set();
+            }
             roster.pass(found.lastKey());
         }
         if (!queue.call(() -> claim(volume, found.keySet()))) {
@@ -35,6 +45,29 @@ record DiskRecovery(Volumes volumes, SegmentInventory inventory, GroupCommitQueu
             }
         }
         queue.run(inventory::beginSaving);
+        try {
+            roster.noteUsed(label);
+        } catch (IOException _) {
+            // The node's folder may be full, which must not keep the disk out. The next recovery tries again.
+        }
+    }
+
+    private boolean hasIndexed(Volume volume, Set<Integer> segments) {
+        return segments.stream().anyMatch(segment -> inventory.diskOf(segment).equals(Optional.of(volume.name())));
+    }
+
+    /**
+     * For a start, once all disks are recovered. Pieces leave the index before their segment goes, unless they have moved. So
+     * an index that misses some is from a copy of the folder, even one that was made while the node ran.
+     */
+    void noteDeletedSegments() throws IOException {
+        Set<String> working = volumes.working().stream().map(Volume::name).collect(Collectors.toSet());
+        if (inventory.liveSegments().stream()
+                .filter(segment -> volumes.filesOf(segment).wasDeleted(segment))
+                .anyMatch(segment ->
+                        inventory.diskOf(segment).filter(working::contains).isPresent())) {
+            olderFolder.set();
+        }
     }
 
     /**
@@ -62,7 +95,11 @@ record DiskRecovery(Volumes volumes, SegmentInventory inventory, GroupCommitQueu
         }
         if (!records.isEmpty()) {
             Map<Integer, Long> indexedLengths = new HashMap<>();
-            indexedLengths.put(segment, records.getLast().location().end());
+            indexedLengths.put(
+                    segment,
+                    volume.files().lacksMark(segment)
+                            ? from
+                            : records.getLast().location().end());
             List<RecordHeader> latest = records.stream()
                     .filter(record -> isLatestAtHand(record, indexedLengths))
                     .toList();

@@ -24,6 +24,8 @@ final class DiskRoom {
 
     private final AtomicBoolean isOnTrial = new AtomicBoolean();
 
+    private volatile boolean isReadOnly;
+
     DiskRoom(Path folder, SegmentWriter.Disk disk, FreeSpace freeSpace) {
         this.folder = folder;
         this.disk = disk;
@@ -36,6 +38,9 @@ final class DiskRoom {
 
     /** @param promised includes the bytes, and those of other writes that the free space may not show yet */
     boolean takes(long bytes, long promised) {
+        if (isReadOnly) {
+            return false;
+        }
         boolean fits = freeSpace.fitsPieces(promised);
         if (!fits) {
             // Bounded, so that one put which no small disk could take does not mark it as full for good.
@@ -46,6 +51,14 @@ final class DiskRoom {
 
     void noteFailure(long bytes) {
         failedBytes.set(Math.min(bytes, MAX_TRIAL_BYTES));
+    }
+
+    void noteReadOnly(boolean isSo) {
+        isReadOnly = isSo;
+    }
+
+    boolean isReadOnly() {
+        return isReadOnly;
     }
 
     boolean awaitsTrial() {
@@ -59,7 +72,7 @@ final class DiskRoom {
         if (fits) {
             refusedBytes.compareAndSet(refused, 0);
         }
-        return fits;
+        return fits && !isReadOnly;
     }
 
     /** As {@link PieceStore#hasRoom}. After a failure it tries the disk. */

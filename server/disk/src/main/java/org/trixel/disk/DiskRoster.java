@@ -17,8 +17,8 @@ import org.trixel.model.file.FileStatus;
  * the numbers of segments have come. All disks draw those from one sequence, so that a number says which of two records is
  * later, and a disk that returns has none of another's.
  *
- * <p>The file's first line is a number that no segment has passed, and each other line is a path. A store that has never
- * had listed disks has no such file, and just counts. Thread-safe.
+ * <p>The file's first line is a number that no segment has passed, and each other line is a path, or the label of a disk
+ * that has been in use. A store that has never had listed disks has no such file, and just counts. Thread-safe.
  */
 final class DiskRoster implements SegmentWriter.Numbers {
     /** Numbers are reserved so many at a time. As many are skipped if a disk has later ones than the file, since an absent disk may too. */
@@ -27,12 +27,15 @@ final class DiskRoster implements SegmentWriter.Numbers {
     private static final int MAX_NUMBER = 999_999_999;
 
     private final Path file;
+    private final int first;
     private Set<String> paths = Set.of();
     private boolean exists;
     private int reserved;
     private int last;
 
-    DiskRoster(Path file) throws IOException {
+    /** @param first where the numbers begin, if none has been reserved yet */
+    DiskRoster(Path file, int first) throws IOException {
+        this.first = first;
         this.file = file;
         exists = FileStatus.exists(file);
         if (exists) {
@@ -56,8 +59,29 @@ final class DiskRoster implements SegmentWriter.Numbers {
 
     /** Creates the file if need be. A path is never forgotten. */
     synchronized void note(Collection<Path> disks) throws IOException {
+        noteLines(disks.stream().map(Path::toString).toList());
+    }
+
+    synchronized boolean hasUsed(DiskLabel label) {
+        return paths.contains(lineOf(label));
+    }
+
+    synchronized void noteUsed(DiskLabel label) throws IOException {
+        noteLines(List.of(lineOf(label)));
+    }
+
+    private static String lineOf(DiskLabel label) {
+        return "disk " + label.id() + " of " + label.node();
+    }
+
+    /** Whether this file can have given out a number. */
+    synchronized boolean hasReserved(int segment) {
+        return segment <= reserved;
+    }
+
+    private void noteLines(List<String> lines) throws IOException {
         Set<String> more = new TreeSet<>(paths);
-        if (more.addAll(disks.stream().map(Path::toString).toList()) || !exists) {
+        if (more.addAll(lines) || !exists) {
             save(reserved, more);
         }
     }
@@ -79,6 +103,7 @@ final class DiskRoster implements SegmentWriter.Numbers {
             throw new IOException("the numbers of segments are used up");
         }
         if (exists && last >= reserved) {
+            last = reserved == 0 ? Math.max(last, first) : last;
             save(last + BLOCK, paths);
         }
         return ++last;

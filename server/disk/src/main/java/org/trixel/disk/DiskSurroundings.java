@@ -3,6 +3,7 @@ package org.trixel.disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** What a {@link DiskBay} takes from the machine. Tests put faults here, and decide when time passes. */
 interface DiskSurroundings {
@@ -10,6 +11,15 @@ interface DiskSurroundings {
 
     default FreeSpace freeSpaceOf(Path disk) {
         return FreeSpace.of(disk);
+    }
+
+    default MountTable mounts() {
+        return MountTable.REAL;
+    }
+
+    /** At random, so that a disk which was away while its node's folder was replaced has none of the new numbers. */
+    default int firstSegmentNumber() {
+        return ThreadLocalRandom.current().nextInt(100_000_000);
     }
 
     /** @param what "read", "write" or "sync" */

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.trixel.model.file.DurableFiles;
 
 /**
  * Crash recovery by log replay. It scans the segments from the last record that the {@link PieceIndex} knows, and
@@ -61,18 +60,17 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
         }
     }
 
-    /** The whole records in a part of a segment, which are on the disk by then. */
+    /** The whole records in a part of a segment, as the disk itself has them. */
     static List<RecordHeader> scan(SegmentFiles segments, int segment, long from, long length) throws IOException {
         List<RecordHeader> records = new ArrayList<>();
+        if (from + RecordHeader.BYTES > length) {
+            return records;
+        }
+        segments.settle(segment, length - from);
         SegmentScanner scanner = new SegmentScanner(segments, segment, length);
         if (!scanner.scan(from, _ -> true, (record, _) -> records.add(record))) {
             // What is not indexed looks dead, but it may be a last copy that was misread, or is of another format.
             segments.keep(segment);
-        }
-        if (!records.isEmpty()) {
-            // A killed process leaves records that are whole but only in the page cache, and these now count as kept.
-            segments.calls().run("sync", length - from, () -> DurableFiles.sync(segments.path(segment)));
-            segments.calls().run("sync", 0, () -> DurableFiles.sync(segments.folder()));
         }
         return records;
     }

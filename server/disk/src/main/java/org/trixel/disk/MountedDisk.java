@@ -6,23 +6,24 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.file.DurableFiles;
 import org.trixel.model.file.FileStatus;
 
 /**
- * A listed disk that was found at its path and is this node's. It decides whether a folder may be used, and probes it from
- * then on. All its calls go by name, so they fail once the disk is unmounted. For one thread, which may hang in them.
+ * A listed disk that was found at its path and is this node's. It holds the disk's lock, and probes it.
+ * All its calls go by name, so they fail once the disk is unmounted. For one thread, which may hang in them.
  */
 final class MountedDisk {
     /** An operator creates this file to say that a folder without a label is a new disk, and no bare mount point. */
     static final String PERMIT = "new-disk";
+
+    static final String LOCKED = "another process is using it";
 
     private static final int PROBE_BYTES = 4096;
 
@@ -41,7 +42,7 @@ final class MountedDisk {
     private final Path path;
     private final Path folder;
     private final DiskLabel label;
-    private final Path originFile;
+    private final OriginFile origin;
     private final DiskCalls calls;
     private final FreeSpace measured;
     private final Volume volume;
@@ -49,15 +50,22 @@ final class MountedDisk {
     /** Asking for it may hang, so it is kept from the last write or probe. */
     private volatile long freeBytes;
 
+    private @Nullable NativeFile lock;
     private boolean hasProbeFile;
 
-    private MountedDisk(Path path, DiskLabel label, DiskBay.Settings settings, DiskCalls calls, DiskRoster roster)
+    private MountedDisk(
+            Path path,
+            DiskLabel label,
+            DiskBay.Settings settings,
+            DiskCalls calls,
+            DiskRoster roster,
+            OriginFile origin)
             throws IOException {
         this.path = path;
         this.label = label;
         this.calls = calls;
         folder = label.folderOn(path);
-        originFile = settings.listed().originFile();
+        this.origin = origin;
         measured = calls.call("read", 0, () -> settings.surroundings().freeSpaceOf(path));
         FreeSpace kept = new FreeSpace(() -> freeBytes, measured.reserve(), measured.cheapRewriteBytes());
         SegmentFiles files = new SegmentFiles(
@@ -74,74 +82,68 @@ final class MountedDisk {
                 this::measure);
     }
 
-    /** Labels the disk if it is new. It has passed a probe, and none of its segments is known yet. */
-    static MountedDisk open(Path path, DiskBay.Settings settings, DiskCalls calls, DiskRoster roster)
+    /** Labels the disk if it is new. Nothing else on it has been touched, and it is to be {@linkplain #claim claimed} next. */
+    static MountedDisk open(Path path, DiskBay.Settings settings, DiskCalls calls, DiskRoster roster, OriginFile origin)
             throws IOException {
-        DiskLabel label;
-        try {
-            label = labelOf(path, settings.listed().node(), calls, roster);
-        } finally {
-            // Also if it fails, or the next try would label the mount point of a disk that has been taken out.
-            roster.note(List.of(path));
-        }
-        checkOrigin(label.folderOn(path), settings.listed().originFile(), calls);
-        MountedDisk disk = new MountedDisk(path, label, settings, calls, roster);
-        disk.probe();
-        return disk;
+        DiskLabel label = new DiskAdmission(
+                        path,
+                        settings.listed().node(),
+                        calls,
+                        roster,
+                        settings.surroundings().mounts())
+                .admit();
+        return new MountedDisk(path, label, settings, calls, roster, origin);
     }
 
-    private static DiskLabel labelOf(Path path, String node, DiskCalls calls, DiskRoster roster) throws IOException {
-        Optional<DiskLabel> found = calls.call("read", 0, () -> DiskLabel.read(path));
-        if (found.isPresent() && !found.get().node().equals(node)) {
-            throw new Unfit("it belongs to node " + found.get().node());
-        }
-        boolean isPermitted = calls.call("read", 0, () -> FileStatus.exists(path.resolve(PERMIT)));
-        if (found.isEmpty()
-                || !calls.call("read", 0, () -> FileStatus.isFolder(found.get().folderOn(path)))) {
-            if (roster.knows(path) && !isPermitted) {
-                throw absent(path);
-            }
-            calls.run("sync", 0, () -> DiskLabel.create(path, node));
-        }
-        if (isPermitted) {
-            calls.run("write", 0, () -> Files.deleteIfExists(path.resolve(PERMIT)));
-        }
-        // A label that an earlier try wrote may not be synced yet.
-        calls.run("sync", 0, () -> DurableFiles.sync(path));
-        return calls.call("read", 0, () -> DiskLabel.read(path))
-                .filter(label -> label.node().equals(node))
-                .orElseThrow(() -> absent(path));
+    /** Shuts other processes out until it is closed. It has then passed a probe, and none of its segments is known yet. */
+    void claim() throws IOException {
+        lock = lock(folder, calls);
+        checkOrigin();
+        probe();
     }
 
-    private static Unfit absent(Path path) {
+    static NativeFile lock(Path folder, DiskCalls calls) throws IOException {
+        return calls.call("read", 0, () -> NativeFile.lock(folder)).orElseThrow(() -> new Unfit(LOCKED));
+    }
+
+    /** Waits for the volume's last calls, so that no late write can pass a recovery, here or in another process. */
+    void close() throws IOException {
+        try (NativeFile _ = lock) {
+            volume.files().abandon();
+            volume.close();
+        }
+    }
+
+    static Unfit absent(Path path) {
         return new Unfit(
                 "it is unmounted, emptied or replaced (to use what is there now as a new disk, create the file %s)"
                         .formatted(path.resolve(PERMIT)));
     }
 
-    /** Another federation would sweep its pieces. If the node's folder is new, the disk says whose they are. */
-    private static void checkOrigin(Path folder, Path originFile, DiskCalls calls) throws IOException {
-        Optional<byte[]> onDisk = calls.call("read", 0, () -> contentOf(folder.resolve("origin")));
-        if (onDisk.isEmpty()
-                || calls.call("read", 0, () -> FileStatus.list(folder)).stream()
-                        .noneMatch(file -> file.toString().endsWith(".segment"))) {
-            return;
+    /** Another federation would sweep its pieces. */
+    private void checkOrigin() throws IOException {
+        Optional<byte[]> copy = readOrigin();
+        if (copy.isPresent()
+                && calls.call("read", 0, () -> FileStatus.list(folder)).stream()
+                        .anyMatch(file -> file.toString().endsWith(".segment"))
+                && !origin.accepts(copy.get())) {
+            throw new Unfit("its pieces belong to another federation");
         }
-        synchronized (MountedDisk.class) {
-            Optional<byte[]> own = contentOf(originFile);
-            if (own.isEmpty()) {
-                DurableFiles.write(originFile, onDisk.get());
-            } else if (!Arrays.equals(own.get(), onDisk.get())) {
-                throw new Unfit("its pieces belong to another federation");
-            }
-        }
+    }
+
+    private Optional<byte[]> readOrigin() throws IOException {
+        return calls.call("read", 0, () -> OriginFile.readSound(folder.resolve("origin")));
+    }
+
+    DiskLabel label() {
+        return label;
     }
 
     Volume volume() {
         return volume;
     }
 
-    /** Reads the label and syncs a small file, so that an idle disk is watched too. A full disk passes. */
+    /** Reads the label and syncs a small file, so that an idle disk is watched too. A full or read-only disk passes. */
     void probe() throws IOException {
         if (!calls.call("read", 0, () -> DiskLabel.read(path)).equals(Optional.of(label))) {
             throw absent(path);
@@ -149,13 +151,16 @@ final class MountedDisk {
         measure();
         try {
             calls.run("sync", PROBE_BYTES, this::writeProbe);
+            volume.room().noteReadOnly(false);
             copyOrigin();
         } catch (NoSuchFileException _) {
             throw absent(path);
         } catch (Unfit e) {
             throw e;
         } catch (IOException e) {
-            if (!e.toString().contains("No space left") && (freeBytes >= FULL_BYTES || freeBytes == 0)) {
+            if (WriteRefusals.isReadOnly(e)) {
+                volume.room().noteReadOnly(true);
+            } else if (!WriteRefusals.isForRoom(e) && (freeBytes >= FULL_BYTES || freeBytes == 0)) {
                 throw e;
             }
         }
@@ -175,32 +180,21 @@ final class MountedDisk {
     }
 
     private void copyOrigin() throws IOException {
-        Path copy = folder.resolve("origin");
         Optional<byte[]> own;
         try {
-            own = contentOf(originFile);
+            own = origin.read();
         } catch (IOException _) {
             // That is no fault of this disk.
             return;
         }
-        if (own.isPresent()
-                && !Arrays.equals(
-                        own.get(), calls.call("read", 0, () -> contentOf(copy)).orElse(null))) {
+        if (own.isPresent() && !Arrays.equals(own.get(), readOrigin().orElse(null))) {
             // The node may have joined another federation, if it had no pieces at its start and this disk came late.
-            checkOrigin(folder, originFile, calls);
-            calls.run("sync", 0, () -> DurableFiles.write(copy, own.get()));
+            checkOrigin();
+            calls.run("sync", 0, () -> DurableFiles.write(folder.resolve("origin"), own.get()));
         }
     }
 
     private void measure() throws IOException {
         freeBytes = calls.call("read", 0, () -> measured.freeBytes().getAsLong());
-    }
-
-    private static Optional<byte[]> contentOf(Path file) throws IOException {
-        try {
-            return Optional.of(Files.readAllBytes(file));
-        } catch (NoSuchFileException _) {
-            return Optional.empty();
-        }
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.disk;
 
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,13 @@ public interface PieceStore extends AutoCloseable {
     }
 
     default void noteScrubMark(ScrubMark mark) {}
+
+    /** The file that says, while it exists, that the disks have pieces from after the node's folder and its catalog. */
+    default Optional<Path> olderFolderMark() {
+        return Optional.empty();
+    }
+
+    default void clearOlderFolderMark() {}
 
     void listen(Listener listener);
 

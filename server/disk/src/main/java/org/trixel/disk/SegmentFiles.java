@@ -24,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
@@ -52,6 +53,7 @@ final class SegmentFiles implements AutoCloseable {
     private final Path folder;
     private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
     private final LoadingCache<Integer, AsynchronousFileChannel> channels;
+    private final Set<Integer> unmarked = ConcurrentHashMap.newKeySet();
     private final SegmentMappings mappings;
     private final DiskCalls calls;
     private final DiskThreads threads;
@@ -151,16 +153,39 @@ final class SegmentFiles implements AutoCloseable {
         return call("read", () -> Files.isDirectory(folder));
     }
 
+    /**
+     * Makes the next reads of a segment give only what is durable. A killed process leaves bytes that are not synced yet. And
+     * after a failed sync, in any process, Linux keeps bytes that the disk lacks, and no later sync writes them.
+     */
+    void settle(int segment, long unsyncedBytes) throws IOException {
+        calls.run("sync", unsyncedBytes, () -> DurableFiles.sync(path(segment)));
+        calls.run("sync", 0, () -> DurableFiles.sync(folder));
+        closeFile(segment);
+        calls.run("read", 0, () -> NativeFile.evict(path(segment)));
+    }
+
     /** Leaves a mark beside a segment that has bytes which the index knows nothing of, so that it is never deleted. */
     void keep(int segment) throws IOException {
-        calls.run("write", 0, () -> Files.write(markOf(segment), new byte[0]));
-        calls.run("sync", 0, () -> DurableFiles.sync(folder));
+        try {
+            calls.run("write", 0, () -> Files.write(markOf(segment), new byte[0]));
+            calls.run("sync", 0, () -> DurableFiles.sync(folder));
+        } catch (IOException e) {
+            if (!WriteRefusals.isReadOnly(e)) {
+                throw e;
+            }
+            unmarked.add(segment);
+        }
+    }
+
+    /** Whether it is kept, but its disk took no mark. The next recovery must then find the damage again. */
+    boolean lacksMark(int segment) {
+        return unmarked.contains(segment);
     }
 
     /** Also if that cannot be told. */
     boolean isKept(int segment) {
         try {
-            return !call("read", () -> Files.notExists(markOf(segment)));
+            return lacksMark(segment) || !call("read", () -> Files.notExists(markOf(segment)));
         } catch (IOException _) {
             return true;
         }

@@ -123,6 +123,10 @@ final class SegmentInventory implements AutoCloseable {
         return sizes;
     }
 
+    Set<Integer> liveSegments() {
+        return Set.copyOf(liveBytes.keySet());
+    }
+
     long liveBytes(int segment) {
         return liveBytes.getOrDefault(segment, 0L);
     }

@@ -98,7 +98,9 @@ final class SegmentRewriter implements DiskLeveller.Mover {
 
     @Override
     public boolean canMove(Volume volume, int segment) {
-        return isWhole(segment) && !volume.files().isKept(segment);
+        return isWhole(segment)
+                && !volume.room().isReadOnly()
+                && !volume.files().isKept(segment);
     }
 
     @Override
@@ -142,6 +144,7 @@ final class SegmentRewriter implements DiskLeveller.Mover {
         long dead = volume.files().lengths().getOrDefault(segment, 0L) - live;
         boolean isWorthIt = dead * threshold.deadShare() >= dead + live || (dead > 0 && live <= threshold.cheapBytes());
         return (live == 0 || (isWorthIt && canRewrite(volume, segment, live)))
+                && !volume.room().isReadOnly()
                 && !volume.files().isKept(segment);
     }
 

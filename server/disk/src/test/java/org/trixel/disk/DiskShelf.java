@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.model.file.ChecksummedBytes;
 
 /** A node's folder and its listed disks, each of which can fail, hang or fill up. Only a disk that is held is ever seen to hang. */
 final class DiskShelf implements DiskSurroundings {
@@ -37,6 +39,9 @@ final class DiskShelf implements DiskSurroundings {
 
     /** Whether the watchdog looks at a disk while a call to it is held. */
     volatile boolean noticesHangs = true;
+
+    /** If not, a node that is wiped has the bad luck to use its numbers of segments again. */
+    boolean drawsNumbers;
 
     private final Path root;
     private final Set<Path> hung = ConcurrentHashMap.newKeySet();
@@ -160,6 +165,20 @@ final class DiskShelf implements DiskSurroundings {
     @Override
     public FreeSpace freeSpaceOf(Path disk) {
         return new FreeSpace(freeBytesOf(disk)::get, RESERVE, 0);
+    }
+
+    @Override
+    public MountTable mounts() {
+        return new MountTable(root.resolve("fstab"), root.resolve("mounts"));
+    }
+
+    @Override
+    public int firstSegmentNumber() {
+        return drawsNumbers ? DiskSurroundings.super.firstSegmentNumber() : 0;
+    }
+
+    static byte[] originOf(String federation) {
+        return ChecksummedBytes.encode(federation.getBytes(StandardCharsets.UTF_8));
     }
 
     @Override

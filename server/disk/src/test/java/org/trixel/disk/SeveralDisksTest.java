@@ -422,7 +422,7 @@ class SeveralDisksTest {
     @Test
     void theDiskOfAnotherNodeOrFederationIsLeftAlone() throws IOException {
         Files.createDirectories(shelf.home());
-        Files.writeString(shelf.origin(), "first");
+        Files.write(shelf.origin(), DiskShelf.originOf("first"));
         try (PieceStore store = shelf.open(1)) {
             put(store, 0, 10);
         }
@@ -430,13 +430,13 @@ class SeveralDisksTest {
         try (PieceStore store = shelf.open("b2", List.of(shelf.disk(0)))) {
             assertThat(store.disks().getFirst().fault()).isEqualTo("it belongs to node a1");
         }
-        Files.writeString(shelf.origin(), "second");
+        Files.write(shelf.origin(), DiskShelf.originOf("second"));
         try (PieceStore store = shelf.open(1)) {
             assertThat(store.disks().getFirst().fault()).contains("another federation");
         }
         Files.delete(shelf.origin());
         try (PieceStore store = shelf.open(1)) {
-            assertThat(shelf.origin()).hasContent("first");
+            assertThat(shelf.origin()).hasBinaryContent(DiskShelf.originOf("first"));
             assertHolds(store, 0, 10);
         }
     }

@@ -98,7 +98,7 @@ class StrangeDisksTest {
     @Test
     void aDiskThatCameLateIsNotHandedToTheFederationThatTheNodeThenJoins() throws IOException {
         Files.createDirectories(shelf.home());
-        Files.writeString(shelf.origin(), "first");
+        Files.write(shelf.origin(), DiskShelf.originOf("first"));
         try (PieceStore store = shelf.open(1)) {
             put(store, 0, PIECES);
         }
@@ -112,12 +112,12 @@ class StrangeDisksTest {
             shelf.fault = (_, _) -> {};
             awaitState(store, 0, OK);
             Files.move(
-                    Files.writeString(folder.resolve("claim"), "second"),
+                    Files.write(folder.resolve("claim"), DiskShelf.originOf("second")),
                     shelf.origin(),
                     StandardCopyOption.ATOMIC_MOVE);
-            await(() -> !store.has(key(0)) || copy.toFile().length() != "first".length());
+            await(() -> !store.has(key(0)) || copy.toFile().length() != DiskShelf.originOf("first").length);
 
-            assertThat(copy).hasContent("first");
+            assertThat(copy).hasBinaryContent(DiskShelf.originOf("first"));
             awaitState(store, 0, FAILED);
             assertThat(store.disks().getFirst().fault()).contains("another federation");
         }

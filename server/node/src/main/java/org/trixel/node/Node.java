@@ -109,7 +109,7 @@ public final class Node implements AutoCloseable {
                 self,
                 dir.resolve(CATALOG_FOLDER),
                 permit,
-                new HeldPieces(store.ingests().findAny().isPresent(), origin),
+                new HeldPieces(store.ingests().findAny().isPresent(), origin, config.disks()),
                 config.credentials(),
                 revocations,
                 config.listen(),

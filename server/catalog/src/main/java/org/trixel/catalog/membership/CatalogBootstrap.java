@@ -289,7 +289,8 @@ final class CatalogBootstrap {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The data of node %s belongs to another federation than the one now running, which was bootstrapped on"
-                            + " empty disks. To join this one, move the node's data folder away and start it again.",
+                            + " empty disks. To join this one, move the node's data folder away, with all that is"
+                            + " on any 'disks' that it lists, and start it again.",
                     node.self());
         }
     }

@@ -182,7 +182,8 @@ final class RecoveryParticipant {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The catalog was recovered without node %s, which is at version %d and has entries that were not"
-                            + " kept. To join the recovered catalog, move the node's data folder away and start it again.",
+                            + " kept. To join the recovered catalog, move the node's data folder away, with all that is"
+                            + " on any 'disks' that it lists, and start it again.",
                     node.self(),
                     head.getVersion());
         }

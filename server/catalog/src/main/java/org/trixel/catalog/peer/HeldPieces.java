@@ -1,7 +1,10 @@
 package org.trixel.catalog.peer;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.model.error.ErrorCode;
@@ -13,8 +16,9 @@ import org.trixel.model.error.TrixelException;
  * pieces, where it outlives the loss of the catalog's folder.
  *
  * @param exist whether the disk had any as the node started
+ * @param disks the listed disks, which keep copies of the file
  */
-public record HeldPieces(boolean exist, Path originFile) {
+public record HeldPieces(boolean exist, Path originFile, List<Path> disks) {
     /** Whether this disk has belonged to another federation. */
     public boolean areForeignTo(Bootstrap bootstrap) {
         return new DurableFile(originFile)
@@ -40,8 +44,11 @@ public record HeldPieces(boolean exist, Path originFile) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The pieces in %s belong to another federation than the one now running, which would erase them. To"
-                            + " join this one, move that folder away and start the node again.",
-                    originFile.getParent());
+                            + " join this one, move %s away and start the node again.",
+                    Stream.concat(Stream.of(originFile.getParent()), disks.stream())
+                            .map(String::valueOf)
+                            .collect(Collectors.joining(", ")),
+                    disks.isEmpty() ? "that folder" : "all that is in those folders");
         }
         file.write(first);
     }

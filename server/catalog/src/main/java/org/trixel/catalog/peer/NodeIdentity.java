@@ -147,7 +147,8 @@ public final class NodeIdentity {
                 ErrorCode.IO_FAILURE,
                 "Node %s was restored from before node %s joined, and has led a catalog of its own since. The federation"
                         + " lacks what was written through it meanwhile, so its data is left as it is. To join again, move"
-                        + " its data folder away, and start it with the current configuration.",
+                        + " its data folder away, with all that is on any 'disks' that it lists, and start it with the"
+                        + " current configuration.",
                 node,
                 record.getForkedFrom());
     }

@@ -430,7 +430,8 @@ public final class CatalogReplica implements AutoCloseable {
                 "The catalog on this node's disk, at version %d, has another history than its peers' by entry %d. It"
                         + " may have writes that they lack, so it is left as it is. If another machine was restored"
                         + " from a backup, keep this folder: stop that one, and start this node again. Otherwise, to"
-                        + " join them, move the node's data folder away and start it again.",
+                        + " join them, move the node's data folder away, with all that is on any 'disks' that it"
+                        + " lists, and start it again.",
                 head().getVersion(), index);
     }
 

@@ -1,16 +1,14 @@
 package org.trixel.catalog.store;
 
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.model.file.ChecksummedBytes;
 import org.trixel.model.file.DurableFiles;
 import org.trixel.model.file.FileStatus;
 
@@ -27,13 +25,12 @@ public record DurableFile(Path path) {
             if (!FileStatus.exists(path)) {
                 return Optional.empty();
             }
-            byte[] file = Files.readAllBytes(path);
-            byte[] message = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
-            if (message.length == 0 || !Arrays.equals(file, withChecksum(message))) {
+            Optional<byte[]> message = ChecksummedBytes.decode(Files.readAllBytes(path));
+            if (message.isEmpty()) {
                 LOG.warn("{} is corrupt, and counts as lost.", path);
                 return Optional.empty();
             }
-            return Optional.of(parser.parseFrom(message));
+            return Optional.of(parser.parseFrom(message.get()));
         } catch (IOException e) {
             throw new StoreFailure(e);
         }
@@ -41,13 +38,9 @@ public record DurableFile(Path path) {
 
     public void write(MessageLite message) {
         try {
-            DurableFiles.write(path, withChecksum(message.toByteArray()));
+            DurableFiles.write(path, ChecksummedBytes.encode(message.toByteArray()));
         } catch (IOException e) {
             throw new StoreFailure(e);
         }
-    }
-
-    private static byte[] withChecksum(byte[] message) {
-        return Bytes.concat(message, Hashing.crc32c().hashBytes(message).asBytes());
     }
 }

@@ -37,6 +37,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.RecoverFromReply;
+import org.trixel.protocol.v1.RecoverReply;
 
 /**
  * Finds the pieces that a recovered catalog names, and that no node has. Completeness proofs clear most slots at once.
@@ -47,8 +48,16 @@ record LossSurvey(PeerNetwork network, Catalog catalog) {
     private static final int BATCHES_AT_ONCE = 256;
 
     RecoverFromReply addTo(RecoverFromReply reply, Duration timeout) {
+        RecoverReply found = addTo(RecoverReply.getDefaultInstance(), timeout);
+        return reply.toBuilder()
+                .addAllLosses(found.getLossesList())
+                .setHasMoreLosses(found.getHasMoreLosses())
+                .build();
+    }
+
+    RecoverReply addTo(RecoverReply reply, Duration timeout) {
         BitSet doubtful = slotsInDoubt(timeout);
-        List<RecoverFromReply.Loss> losses = new ArrayList<>();
+        List<RecoverReply.Loss> losses = new ArrayList<>();
         CatalogView view = catalog.view();
         for (var page = view.ingestsAfter(0, BATCHES_AT_ONCE);
                 !doubtful.isEmpty() && !page.isEmpty() && losses.size() <= MAX_NAMED;
@@ -140,9 +149,9 @@ record LossSurvey(PeerNetwork network, Catalog catalog) {
                         .collect(Collectors.toSet());
     }
 
-    private static RecoverFromReply.Loss lossOf(Dataset dataset, StoredBatch batch, int pieces) {
-        RecoverFromReply.Loss.Builder loss =
-                RecoverFromReply.Loss.newBuilder().setDataset(dataset.name()).setPieces(pieces);
+    private static RecoverReply.Loss lossOf(Dataset dataset, StoredBatch batch, int pieces) {
+        RecoverReply.Loss.Builder loss =
+                RecoverReply.Loss.newBuilder().setDataset(dataset.name()).setPieces(pieces);
         if (!dataset.schema().isTimeless()) {
             Calendar calendar = dataset.schema().calendar();
             loss.setStart(calendar.format(batch.times().start()))

@@ -45,7 +45,10 @@ record RecoveryService(Catalog catalog, LossSurvey losses) {
     private RecoverReply recover(RecoverRequest request) {
         RecoverReply reply = catalog.recover(request);
         audit(request);
-        return withOperator(reply, request);
+        RecoverReply recovered = withOperator(reply, request);
+        return request.getRestored()
+                ? losses.addTo(recovered, Duration.ofMillis(request.getTimeoutMillis()))
+                : recovered;
     }
 
     private void recoverFrom(DuplexStream<RecoverFromRequest, RecoverFromReply> stream) {

@@ -67,7 +67,7 @@ public final class RecoverCommand extends ClientCommand {
             @Nullable String start,
             @Nullable String end,
             int pieces) {
-        static Gone of(RecoverFromReply.Loss loss) {
+        static Gone of(RecoverReply.Loss loss) {
             return new Gone(
                     loss.getDataset(),
                     Strings.emptyToNull(loss.getStart()),
@@ -83,6 +83,14 @@ public final class RecoverCommand extends ClientCommand {
                             start == null ? "" : " from " + start + " to " + end);
         }
     }
+
+    record Restored(
+            long version,
+            long nextVersion,
+            List<String> voters,
+            List<Gone> gone,
+            List<String> warnings,
+            @Nullable Operator operator) {}
 
     record RecoveredFrom(
             long version,
@@ -120,14 +128,45 @@ public final class RecoverCommand extends ClientCommand {
                 (client, _) -> restored ? client.recoverRestored(lost, token) : client.recover(lost, token));
         Operator operator = Operator.of(reply, token);
         if (restored) {
-            terminal()
-                    .note(
-                            "What was done after the backup is lost, revocations, replaced tokens and restrictions too. Repeat those first.");
+            answerRestored(reply, operator);
+            return;
         }
         terminal()
                 .answer(
                         new Recovered(reply.getVersion(), reply.getNextVersion(), reply.getVotersList(), operator),
                         () -> describe(reply, operator));
+    }
+
+    private void answerRestored(RecoverReply reply, @Nullable Operator operator) {
+        List<Gone> gone = reply.getLossesList().stream().map(Gone::of).toList();
+        List<String> warnings = new ArrayList<>();
+        warnings.add(
+                "What was done after the backup is lost, revocations, replaced tokens and restrictions too. Repeat those first.");
+        warnings.addAll(warningsOf(gone, reply.getHasMoreLosses()));
+        if (!gone.isEmpty()) {
+            warnings.add(
+                    "If nodes list 'disks', restore those from the same backup, or put each node's later 'dir' back.");
+        }
+        warnings.forEach(terminal()::note);
+        terminal()
+                .answer(
+                        new Restored(
+                                reply.getVersion(),
+                                reply.getNextVersion(),
+                                reply.getVotersList(),
+                                gone,
+                                warnings,
+                                operator),
+                        () -> describe(reply, operator));
+    }
+
+    private static List<String> warningsOf(List<Gone> gone, boolean areMore) {
+        return gone.isEmpty()
+                ? List.of()
+                : List.of(
+                        "No node that answers has these pieces, so jobs that need them will fail. Ingest their cells again:"
+                                + gone.stream().map(Gone::describe).collect(Collectors.joining())
+                                + (areMore ? "\n  and more" : ""));
     }
 
     private void recoverFrom(Path file) {
@@ -141,12 +180,7 @@ public final class RecoverCommand extends ClientCommand {
         List<Gone> gone = outcome.getLossesList().stream().map(Gone::of).toList();
         List<String> warnings = new ArrayList<>();
         warnings.add(whatWasUndone(outcome));
-        if (!gone.isEmpty()) {
-            warnings.add(
-                    "No node that answers has these pieces, so jobs that need them will fail. Ingest their cells again:"
-                            + gone.stream().map(Gone::describe).collect(Collectors.joining())
-                            + (outcome.getHasMoreLosses() ? "\n  and more" : ""));
-        }
+        warnings.addAll(warningsOf(gone, outcome.getHasMoreLosses()));
         if (!gone.isEmpty() && !outcome.getUsedBackup()) {
             warnings.add(
                     "To go back to the backup instead, stop every node, move its folder 'catalog' away, start it, and repeat this.");

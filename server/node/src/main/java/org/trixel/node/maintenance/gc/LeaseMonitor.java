@@ -59,6 +59,10 @@ final class LeaseMonitor {
         }
     }
 
+    void forget(UUID ingest) {
+        watches.remove(ingest);
+    }
+
     void pollIfDue() {
         if (untilNextPoll.isOver()) {
             try {

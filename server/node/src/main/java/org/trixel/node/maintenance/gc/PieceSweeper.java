@@ -53,7 +53,7 @@ import org.trixel.protocol.TileSetWire;
  *   <li>halo supplements of a halo that has since been widened further, or whose widening was cancelled.
  * </ul>
  *
- * <p>It spares those that a recent backup names.
+ * <p>It spares those that a recent backup names, and {@link UnknownIngests}.
  *
  * <p>It checks every ingest on the disk after start-up and when this node's slots change. Otherwise it checks only the
  * ingests that change, or that lie around a split. It reports the open ones to {@link LeaseMonitor}.
@@ -82,6 +82,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private final PieceStore store;
     private final PieceRemovalGuard removals;
     private final LeaseMonitor leaseMonitor;
+    private final UnknownIngests unknownIngests;
     private final BooleanSupplier isReady;
     private final Set<UUID> due = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean allAreDue = new AtomicBoolean(true);
@@ -147,10 +148,12 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         this.ingestRegistry = ingestRegistry;
         this.store = store;
         this.leaseMonitor = leaseMonitor;
+        this.unknownIngests = new UnknownIngests(store, ingestRegistry);
     }
 
     @Override
     public void added(UUID ingest) {
+        unknownIngests.arrived(ingest);
         markDue(ingest);
     }
 
@@ -188,6 +191,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
                 }
             }));
             remove(unwanted);
+            unknownIngests.endSweep(hasCaughtUp);
         } catch (RuntimeException e) {
             allAreDue.set(true);
             throw e;
@@ -267,7 +271,11 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         // First, so that a piece which arrives from now on makes it due again.
         due.remove(ingest);
         IngestState state = ingestRegistry.stateOf(ingest);
-        leaseMonitor.note(ingest, state);
+        if (unknownIngests.spares(ingest, state)) {
+            leaseMonitor.forget(ingest);
+        } else {
+            leaseMonitor.note(ingest, state);
+        }
         // The store may be ahead of the view, whose tile map may then be older than the commit.
         if (state instanceof IngestState.Open
                 || (state instanceof IngestState.Committed(long serial) && serial > catalog.index())) {

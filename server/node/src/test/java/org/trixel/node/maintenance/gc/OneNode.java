@@ -19,6 +19,7 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.disk.DiskPieceStore;
+import org.trixel.disk.ListedDisks;
 import org.trixel.disk.PieceStore;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
@@ -79,7 +80,11 @@ final class OneNode implements AutoCloseable {
     Runnable inBetween = () -> {};
 
     OneNode(Path folder) {
-        store = DiskPieceStore.open(folder.resolve("pieces"));
+        this(folder, ListedDisks.NONE);
+    }
+
+    OneNode(Path folder, ListedDisks disks) {
+        store = DiskPieceStore.open(folder.resolve("pieces"), disks);
         replica = new CatalogReplica(folder.resolve("catalog"), federation, 100, () -> {});
         ingestRegistry = replica.ingests((command, _) -> write(command.toBuilder()));
         holders = replica.view().tileMap().holders(TILE);
