@@ -244,7 +244,7 @@ class Faults:
         return self._failing_disks("break the disk of", [name], shut_down, mount_again)
 
     def segments(self, name):
-        return sorted(path for folder in self.lab.folders(name) for path in folder.glob("**/*.segment"))
+        return sorted(path for folder in self.lab.folders(name) for path in folder.glob("**/segments*/*"))
 
     def read_errors(self, *names):
         """Reads of the pieces that are stored now fail with EIO. A node may stop for that. It needs `strace`."""

@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -86,10 +87,10 @@ def _require(*tools):
 
 
 @contextlib.contextmanager
-def _mounted(image, folder):
+def _mounted(image, folder, *options):
     """A watchdog undoes the mount when its standard input closes, as it does even if this process is killed."""
     script = 'read -r _; fsfreeze --unfreeze "$1"; umount --lazy "$1"; rm -f "$0"'
-    subprocess.run(["mkfs.ext4", "-q", image, "256M"], check=True, capture_output=True)
+    subprocess.run(["mkfs.ext4", "-q", *options, image, "256M"], check=True, capture_output=True)
     done = subprocess.run(["mount", "-o", "loop", image, folder], capture_output=True, text=True)
     if done.returncode != 0:
         pytest.skip(f"this needs to mount a loop device, which is not allowed here: {done.stderr.strip()}")
@@ -113,3 +114,42 @@ def disk_that_loses_power(folder):
             mounts.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
 
         yield lose_power
+
+
+class ThinDisk:
+    """An ext4 on a thin volume. Its metadata has its blocks already."""
+
+    def __init__(self, folder: Path, pool: Path) -> None:
+        self.folder, self.pool = folder, pool
+
+    @contextlib.contextmanager
+    def full_pool(self) -> Iterator[None]:
+        """Data cannot be written to a block that is free now."""
+        subprocess.run(["sync", "--file-system", self.folder], check=True)
+        subprocess.run(["fstrim", self.folder], check=True)
+        subprocess.run(["dd", "if=/dev/zero", f"of={self.pool / 'filler'}", "bs=4k"], capture_output=True)
+        try:
+            yield
+        finally:
+            (self.pool / "filler").unlink()
+
+    def mount_again(self) -> None:
+        """That empties the page cache, as a reboot does."""
+        subprocess.run(["umount", self.folder], check=True)
+        subprocess.run(["mount", "-o", "loop", self.pool / "image", self.folder], check=True)
+
+
+@contextlib.contextmanager
+def thin_disk(folder: Path) -> Iterator[ThinDisk]:
+    _require("mkfs.ext4", "fstrim", "fallocate")
+    pool = folder.with_suffix(".pool")
+    folder.mkdir()
+    pool.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=264m", "pool", pool], capture_output=True).returncode:
+        pytest.skip("this needs to mount a tmpfs, which is not allowed here")
+    try:
+        with _mounted(pool / "image", folder, "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0"):
+            subprocess.run(["fallocate", "--length", "256M", pool / "image"], check=True)
+            yield ThinDisk(folder, pool)
+    finally:
+        subprocess.run(["umount", "--lazy", pool], check=True)
