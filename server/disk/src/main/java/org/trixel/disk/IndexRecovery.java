@@ -66,7 +66,7 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
         if (from + RecordHeader.BYTES > length) {
             return records;
         }
-        segments.settle(segment, length - from);
+        segments.settle(segment, from, length);
         SegmentScanner scanner = new SegmentScanner(segments, segment, length);
         if (!scanner.scan(from, _ -> true, (record, _) -> records.add(record))) {
             // What is not indexed looks dead, but it may be a last copy that was misread, or is of another format.

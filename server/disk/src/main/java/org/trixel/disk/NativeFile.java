@@ -1,9 +1,13 @@
 package org.trixel.disk;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -15,7 +19,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A file or folder that is open for reading, for the two system calls that the JDK lacks. For one thread. */
+/** A file or folder that is open for reading, for the system calls that the JDK lacks. For one thread. */
 final class NativeFile implements AutoCloseable {
     private static final Charset PATHS = Charset.forName(System.getProperty("sun.jnu.encoding"));
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
@@ -60,6 +64,25 @@ final class NativeFile implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** The bytes of a mapped file that are in the page cache. Unlike a read, this brings none in. */
+    static RangeSet<Long> cachedRuns(MemorySegment mapped) throws IOException {
+        RangeSet<Long> runs = TreeRangeSet.create();
+        long pageBytes = call("getpagesize").value();
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment pages = arena.allocate(Math.ceilDiv(mapped.byteSize(), pageBytes));
+            Outcome asked = call("mincore", mapped, mapped.byteSize(), pages);
+            if (asked.value() != 0) {
+                throw new IOException("cannot tell which pages are cached (errno %d)".formatted(asked.errno()));
+            }
+            for (long page = 0; page < pages.byteSize(); page++) {
+                if ((pages.get(JAVA_BYTE, page) & 1) != 0) {
+                    runs.add(Range.closedOpen(page * pageBytes, (page + 1) * pageBytes));
+                }
+            }
+        }
+        return runs;
     }
 
     private static NativeFile open(Path path) throws IOException {

@@ -153,15 +153,11 @@ final class SegmentFiles implements AutoCloseable {
         return call("read", () -> Files.isDirectory(folder));
     }
 
-    /**
-     * Makes the next reads of a segment give only what is durable. A killed process leaves bytes that are not synced yet. And
-     * after a failed sync, in any process, Linux keeps bytes that the disk lacks, and no later sync writes them.
-     */
-    void settle(int segment, long unsyncedBytes) throws IOException {
-        calls.run("sync", unsyncedBytes, () -> DurableFiles.sync(path(segment)));
-        calls.run("sync", 0, () -> DurableFiles.sync(folder));
+    /** Makes the next reads of a part of a segment give only what is durable. */
+    void settle(int segment, long from, long length) throws IOException {
         closeFile(segment);
-        calls.run("read", 0, () -> NativeFile.evict(path(segment)));
+        new CachedPages(path(segment), from, length, calls).settle();
+        calls.run("sync", 0, () -> DurableFiles.sync(folder));
     }
 
     /** Leaves a mark beside a segment that has bytes which the index knows nothing of, so that it is never deleted. */

@@ -11,6 +11,10 @@ final class WriteRefusals {
     }
 
     static boolean isForRoom(IOException e) {
-        return e.toString().contains("No space left") || e.toString().contains("quota exceeded");
+        return e.toString().contains("No space left") || isForQuota(e);
+    }
+
+    static boolean isForQuota(IOException e) {
+        return e.toString().contains("quota exceeded");
     }
 }
