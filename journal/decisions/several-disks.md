@@ -4,6 +4,7 @@
 With RAID 6 it cost a fifth more disks. [The manual](../../docs/operations/disks.md) says what an operator sees.
 
 **Decision.** Keep one store, one group commit and one index, in `dir`. Deal the pieces over the disks, put each disk behind a bulkhead, and treat its loss as a restart with absent segments, which repair already handles.
+Locks, and a `dir` that is older than its disks, [came later](trusting-disks.md).
 
 | class (`server/disk`) | job |
 |---|---|
@@ -54,7 +55,6 @@ A second: the first draft announced a loss once. But a write may wait 10 s for o
 - A node that loses a disk while the catalog is down is not ready until the catalog works.
 - An older record stands in for a later one whose disk is away, if the index had not seen the older one. They have other cells only if a client sent other bytes under one key after a failed write.
 - A mapped page that is evicted between the check and the copy faults on the caller's thread, as it does without listed disks.
-- Only `dir` is locked. Two processes of one node with different `dir`s could share a disk.
 - One unreadable sector in what a recovery must read keeps the whole disk out.
 - A loss makes repair survey every batch, and the scrub still reads one piece at a time.
 - Read-ahead is 6 MiB for each lane of a scan, whatever the number of disks. A read that is not mapped and cached costs a hand-off and a copy. Neither has been timed on real disks.
@@ -81,7 +81,6 @@ Left as they are, from reading alone:
 
 - Invariant 5 does not hold for a key that is removed and put again: the new record may get a lower segment, and lose a rebuild of the index. Both have the same cells.
 - A piece goes from disk A to B by repair, B fails for good, and A returns. Its record on A is dead and is reclaimed, and the piece is copied again. It never counts wrongly.
-- If `dir` is new and no listed path shows a label, every path is taken for a new disk, bare mount points too.
 - A call that the kernel cannot interrupt keeps the process, its ports and its locks. Replacing that disk then takes a reboot.
 - A page fault in a mapped copy holds up the JVM's next safepoint. So in the race that is named above, a hung disk stops the whole node.
 
