@@ -134,19 +134,27 @@ class _Layout:
         positions = Positions(latitude[cells], longitude[cells])
         experiment = experiment_of(self.global_attributes) if self.times else None
         units = []
-        for step, (time, bounds) in enumerate(self._step_times()):
-            if self._is_noleap() and all(map(_is_in_leap_day, (bounds[0], bounds[1] - 1) if bounds else (time,))):
+        steps = self._step_times()
+        lacking = [
+            step
+            for step, (time, bounds) in enumerate(steps)
+            if self._is_noleap() and all(map(_is_in_leap_day, (bounds[0], bounds[1] - 1) if bounds else (time,)))
+        ]
+        fills = {v.name: [0] if "count(" in v.text("long_name") else [] for v in self.data}
+        is_empty = all((np.isnan(v[lacking]) | np.isin(v[lacking], fills[name])).all() for name, v in values.items())
+        for step, (time, bounds) in enumerate(steps):
+            if is_empty and step in lacking:
                 continue
             times = None if time is None else np.broadcast_to(time, len(cells))
             of_step = {name: v[step][cells] for name, v in values.items()}
             units.append(Unit(time, positions, times, bounds, of_step, experiment))
         calendar = self.times.calendar if self.times else None
         schema = Schema("rectilinear" if grid else "curvilinear", calendar, self._descriptions(), grid, positions)
-        schema.noleap = self._is_noleap()
+        schema.noleap = self._is_noleap() and is_empty
         sums = [v for v in self.data if is_sum(v) and not schema.variables[v.name].is_running_total]
         length = usual_length(units, calendar) if units[0].bounds and sums else None
         schema.placed = placed.reshape(self.sizes[self.cell_dimensions[0]] if self.cell_dimensions else 1, -1)
-        return Contents(schema, units, int((~placed).sum()) * len(units), length)
+        return Contents(schema, units, placed.size * len(steps) - int(placed.sum()) * len(units), length)
 
     def _says_it_is_a_swath(self):
         kinds = {joined_text(self.global_attributes.get(name, "")).lower() for name in ("cdm_data_type", "featureType")}

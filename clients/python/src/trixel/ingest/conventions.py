@@ -13,6 +13,7 @@ from netCDF4 import default_fillvals
 from xarray.conventions import encode_cf_variable
 
 from trixel.ingest import encodings, variables
+from trixel.ingest.description import is_named_as_ids
 from trixel.ingest.positions import Positions
 
 # Those of a reading that change cells, each with the choices that do not.
@@ -102,6 +103,10 @@ def check_repeats(positions: Positions, names: list[str]) -> None:
     """For the data that a dataset is created from. An ocean model's wrap and fold would count twice."""
     if not positions.schema.HasField("curvilinear") or not positions.space:
         return
+    along = tuple(each for each in positions.space if positions.data.sizes[each] > 1)
+    labels = [positions.data[name] for name, each in positions.data.variables.items() if each.dims == along]
+    if len(along) == 1 and any(is_named_as_ids(each) or each.dtype.kind in "OSU" for each in labels):
+        return
     places = (positions.per_cell["latitudes"].astype(np.int64) << 32) + positions.per_cell["longitudes"]
     _, place_of, counts = np.unique(places.ravel(), return_inverse=True, return_counts=True)
     if not (shared := np.flatnonzero(counts[place_of] > 1)).size:
@@ -111,7 +116,10 @@ def check_repeats(positions: Positions, names: list[str]) -> None:
     chosen |= {name: xr.Variable("/cell", each) for name, each in zip(positions.space, indices, strict=True)}
     values = (positions.data[name].variable[chosen].transpose("/cell", ...).values for name in names)
     cells = np.column_stack([place_of[shared], *(each.reshape(shared.size, -1) for each in values)])
-    if len(np.unique(np.where(np.isfinite(cells), cells, np.inf), axis=0)) < shared.size:
+    distinct = len(np.unique(np.where(np.isfinite(cells), cells, np.inf), axis=0))
+    # A list keeps all its entries if some at one place differ, or if they agree only in zeros and gaps.
+    is_trivial = len(positions.steps) <= _STEPS_COMPARED and not np.nan_to_num(cells[:, 1:]).any()
+    if distinct < shared.size and not (len(along) == 1 and (is_trivial or distinct > (counts > 1).sum())):
         raise Unusual("some of its cells only repeat others' positions and values")
 
 

@@ -62,11 +62,15 @@ def text_of(value: Any) -> str:
     return given.decode(errors="backslashreplace").strip()
 
 
+def is_named_as_ids(array: xr.DataArray) -> bool:
+    names = (array.name, array.attrs.get("standard_name"))
+    return "cf_role" in array.attrs or any(_NAME_OF_IDS.fullmatch(str(name)) for name in names)
+
+
 def _holds_ids(array: xr.DataArray, stored: list[xr.DataArray], positions: Positions) -> bool:
-    is_named = any(_NAME_OF_IDS.fullmatch(str(name)) for name in (array.name, array.attrs.get("standard_name")))
     is_bare = str(array.name).lower() == "id" and all(each.name != array.name for each in stored)
     return "cf_role" in array.attrs or (
-        positions.schema.HasField("swath") and array.ndim == 1 and (is_named or is_bare)
+        positions.schema.HasField("swath") and array.ndim == 1 and (is_named_as_ids(array) or is_bare)
     )
 
 

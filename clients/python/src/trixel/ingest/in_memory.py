@@ -16,7 +16,7 @@ from trixel import times
 from trixel.boxes import boxes
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
-from trixel.ingest import as_file, conventions, marks, series, variables
+from trixel.ingest import as_file, conventions, leap_days, marks, series, variables
 from trixel.ingest.description import facts_of
 from trixel.ingest.doubts import Doubts, pairs_of
 from trixel.ingest.exported import Export
@@ -59,7 +59,8 @@ def store(
     if known is None:
         create(catalog, name)
         known = catalog.describe(name).message.dataset
-    return _send(catalog, known, cells, granule, options)
+    report = _send(catalog, known, cells, granule, options)
+    return report | {"dropped": report["dropped"] + cells.positions.cells_left_out}
 
 
 def _read_export(
@@ -91,6 +92,8 @@ def _read(
     )
     if positions.stray_bounds:
         raise conventions.Unusual(f"its bounds '{positions.stray_bounds}' do not enclose their cells")
+    names = _names(known, options, variables.names_in(positions))
+    leap_days.settle(positions, names, known)
     if known and not known.HasField("is_noleap") and positions.schema.is_noleap:
         warnings.warn(
             f"Dataset '{known.name}' is from an earlier release, so jobs count 29 February, which the noleap calendar"
@@ -98,7 +101,6 @@ def _read(
             stacklevel=2,
         )
     check_granule(granule, is_swath=positions.schema.HasField("swath"))
-    names = _names(known, options, variables.names_in(positions))
     stored = known.variables if known else ()
     running = {each.name: "running" for each in stored if each.time_method == variables.RUNNING_TOTAL}
     conventions.check_meaning(positions, names, {**running, **_totals(options)})

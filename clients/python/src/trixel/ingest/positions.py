@@ -51,13 +51,14 @@ class Positions:
         self.per_cell: dict[str, NDArray[Any]] = {}
         self.steps: Integers = np.zeros(1, np.int64)
         self.bounds: Integers = np.zeros(0, np.int64)
+        self.cells_left_out = 0
         self.lost_bounds = ""
         self.stray_bounds = ""
         self.descending_axes: list[str] = []
         if self.time is not None:
             calendar = getattr(next(iter(data[self.time].values.flat), None), "calendar", "")
             self.schema.calendar = _OWN_CALENDARS.get(calendar, "STANDARD")
-            self.schema.is_noleap = calendar == "noleap" or _stands_for_noleap(data[self.time])
+            self.schema.is_noleap = calendar == "noleap"
         if self.time is not None and (is_swath or {*data[self.time].dims} & {*self.space}):
             self._find_swath()
         else:
@@ -68,6 +69,13 @@ class Positions:
         """A track has one column."""
         lengths = [self.data.sizes[name] for name in self.space]
         return (math.prod(lengths[:-1]), lengths[-1]) if len(lengths) > 1 else (math.prod(lengths), 1)
+
+    def keep_steps(self, is_kept: NDArray[np.bool_]) -> None:
+        """The others' cells count as dropped."""
+        self.cells_left_out += int((~is_kept).sum()) * math.prod(self.rows_and_columns)
+        self.data = self.data.isel({self.dimensions[0]: is_kept})
+        self.steps = self.steps[is_kept]
+        self.bounds = self.bounds[is_kept] if self.bounds.size else self.bounds
 
     def _find_swath(self) -> None:
         self.space = self.dimensions = tuple(dict.fromkeys(self.space + self.data[self.time].dims))
@@ -126,13 +134,6 @@ class Positions:
         if time.ndim > 1:
             raise unfit(f"its times, '{self.time}', run along several dimensions. Select one series")
         self.dimensions = time.dims + self.space
-        if _stands_for_noleap(time):
-            is_lacking = ((time.dt.month == 2) & (time.dt.day == 29)).values
-            if is_lacking.all():
-                raise unfit("all its steps lie in a 29 February, which its noleap calendar lacks")
-            if is_lacking.any():
-                self.data = self.data.isel({time.dims[0]: ~is_lacking})
-                time = self.data[self.time]
         if time.dims:
             self._reorder(time.dims[0], np.argsort(_millis(time)))
         self.steps = _millis(self.data[self.time]).reshape(-1)
@@ -210,11 +211,6 @@ def _only(data: xr.Dataset, candidates: list[Hashable], role: str) -> Hashable:
     if len(names := [name for name in candidates if name not in bounds]) != 1:
         raise unfit(f"it has {' and '.join(map(repr, names)) or 'nothing'} for its {role}s. Name one with {role}=")
     return names[0]
-
-
-def _stands_for_noleap(time: xr.DataArray) -> bool:
-    """A `noleap` job's result has standard dates, and an empty 29 February."""
-    return str(time.attrs.get("source_calendar")) == "noleap" and _holds_dates(time)
 
 
 def _holds_dates(array: xr.DataArray) -> bool:

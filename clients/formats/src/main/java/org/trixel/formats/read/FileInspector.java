@@ -58,7 +58,7 @@ final class FileInspector {
                 format(times.getMin()),
                 format(times.getMax()),
                 units * ((long) source.rows() * source.columns() - droppedEachUnit),
-                units * droppedEachUnit,
+                units * droppedEachUnit + source.cellsLeftOut(),
                 IntStream.range(0, schema.variables().size())
                         .mapToObj(index -> used(
                                 schema.variables().get(index), sources.types().get(index)))

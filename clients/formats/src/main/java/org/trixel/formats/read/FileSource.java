@@ -158,6 +158,11 @@ record FileSource(
     }
 
     @Override
+    public long cellsLeftOut() {
+        return cells.cellsLeftOut();
+    }
+
+    @Override
     public Experiment experiment() {
         return cells.experiment();
     }

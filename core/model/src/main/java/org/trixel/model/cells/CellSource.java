@@ -29,6 +29,11 @@ public interface CellSource extends AutoCloseable {
     /** The steps of a grid, in the file's order, or the one granule of a swath. */
     List<IngestUnit> units();
 
+    /** The cells of its file's steps that are not among the units, since they stand for no time and hold nothing. */
+    default long cellsLeftOut() {
+        return 0;
+    }
+
     /** The model experiment that all its steps come from. */
     default Experiment experiment() {
         return Experiment.UNKNOWN;

@@ -154,9 +154,7 @@ public final class ArchiveLoad {
     }
 
     private ArchiveReport report(ArchiveSurvey.Verdicts verdicts) {
-        long outOfRange = survey.sent().stream().mapToLong(reader::outOfRange).sum();
-        return ArchiveReport.of(total, outOfRange, survey.sent(), verdicts.strays())
-                .with(verdicts);
+        return reader.report(total, survey.sent(), verdicts.strays()).with(verdicts);
     }
 
     /** Whether other files might fare better. */

@@ -1,6 +1,7 @@
 package org.trixel.cli.archive;
 
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.client.IngestReport;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.model.cells.CellPositions;
@@ -20,7 +22,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.cut.SchemaCheck;
 
-/** Opens the files of one ingest, and counts the values that their valid ranges made missing. Thread-safe. */
+/** Opens the files of one ingest, and counts what their readers left out or made missing. Thread-safe. */
 public final class ArchiveReader {
     private static final int BAND_CELLS = 1 << 20;
 
@@ -31,6 +33,8 @@ public final class ArchiveReader {
 
     /** By file and unit, since an ingest may read a file in parts, and a part again. */
     private final Map<Path, Map<Integer, Long>> outOfRange = new ConcurrentHashMap<>();
+
+    private final Map<Path, Long> cellsLeftOut = new ConcurrentHashMap<>();
 
     /** @param given the entries that override the dataset's reading */
     public ArchiveReader(List<Path> files, Reading given) {
@@ -48,6 +52,7 @@ public final class ArchiveReader {
                         .computeIfAbsent(file, _ -> new ConcurrentHashMap<>())
                         .put(unit, count));
         new SchemaCheck(dataset, source).warning().ifPresent(warnings::add);
+        cellsLeftOut.put(file, source.cellsLeftOut());
         return source;
     }
 
@@ -64,7 +69,24 @@ public final class ArchiveReader {
         }
     }
 
-    public long outOfRange(Path file) {
+    /** Adds what only the readers of the stored files know to the nodes' report. */
+    public ArchiveReport report(IngestReport ingest, Collection<Path> stored, Collection<Path> strays) {
+        long leftOut = stored.stream()
+                .mapToLong(file -> cellsLeftOut.getOrDefault(file, 0L))
+                .sum();
+        return ArchiveReport.of(
+                new IngestReport(
+                        ingest.version(),
+                        ingest.cells(),
+                        ingest.dropped() + leftOut,
+                        ingest.replaced(),
+                        ingest.storedBytes()),
+                stored.stream().mapToLong(this::outOfRange).sum(),
+                stored,
+                strays);
+    }
+
+    private long outOfRange(Path file) {
         return outOfRange.getOrDefault(file, Map.of()).values().stream()
                 .mapToLong(Long::longValue)
                 .sum();

@@ -148,8 +148,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
         IngestReport report = request(
                 "Ingesting " + HumanFormat.count(sources.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, sources, namesakes(), progress));
-        return ArchiveReport.of(
-                report, arguments.stream().mapToLong(reader::outOfRange).sum(), arguments, List.of());
+        return reader.report(report, arguments, List.of());
     }
 
     private ArchiveReport ingestMosaic() {
@@ -225,7 +224,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
                                     : HumanFormat.count(report.replaced()) + " steps or granules"));
         }
         if (report.dropped() > 0) {
-            text.append("; dropped %s that lack a time or position, or repeat others"
+            text.append("; dropped %s that lack a time or position, repeat others, or lie in empty steps"
                     .formatted(HumanFormat.count(report.dropped(), "cell")));
         }
         if (report.outOfRange() > 0) {

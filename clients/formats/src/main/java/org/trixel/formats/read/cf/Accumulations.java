@@ -19,7 +19,6 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Schema;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
@@ -49,38 +48,6 @@ final class Accumulations {
                 .map(unit -> ((IngestUnit.Step) unit).bounds())
                 .toList();
         return usualLengthOf(bounds, frame.calendar());
-    }
-
-    /**
-     * The indices of the steps to store. A run's first sum often covers no time, and would replace the last of the run
-     * before, so it is left out unless an instantaneous variable would go with it.
-     */
-    static List<Integer> stepsWorthStoring(
-            List<FileArray> variables, List<Variable> described, CoordinateFrame frame, FileIngestUnits fileUnits) {
-        List<Integer> all = IntStream.range(0, fileUnits.units().size()).boxed().toList();
-        List<FileArray> sums = IntStream.range(0, variables.size())
-                .filter(index -> !described.get(index).holdsRunningTotals())
-                .mapToObj(variables::get)
-                .filter(variable -> isSum(variable, frame))
-                .toList();
-        if (fileUnits.timing() != Schema.Timing.BOUNDED || sums.isEmpty()) {
-            return all;
-        }
-        List<Integer> lasting = all.stream()
-                .filter(step ->
-                        ((IngestUnit.Step) fileUnits.units().get(step)).bounds().length() > 0)
-                .toList();
-        if (lasting.isEmpty() || lasting.size() == all.size()) {
-            return all;
-        }
-        if (IntStream.range(0, variables.size())
-                .anyMatch(index ->
-                        !described.get(index).sampling().isStatistic() && !isSum(variables.get(index), frame))) {
-            throw new UnreadableFile(
-                    "some of its sums cover no time, at steps where other variables have values. Give the sums a dataset of their own, with `--variables %s`",
-                    sums.stream().map(FileArray::name).collect(Collectors.joining(",")));
-        }
-        return lasting;
     }
 
     private static Optional<Accumulation> usualLengthOf(List<TimeRange> bounds, Calendar calendar) {

@@ -172,7 +172,7 @@ public final class CfFile {
             everyPosition.checkRanges();
         }
         RepeatedCells repeated = layout.isCurvilinear()
-                ? RepeatFinder.settle(everyPosition, toCheck, isSample, draft)
+                ? RepeatFinder.settle(everyPosition, toCheck, new ListLabels(directory, frame, cache), isSample, draft)
                 : RepeatedCells.NONE;
         positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, draft.settled(), asks, cache);
         layers = valuesBy.apply(draft.settled());
@@ -185,8 +185,8 @@ public final class CfFile {
         List<Variable> described = describer.describe(chosen);
         levelOrder = LevelOrder.of(
                 isSample ? EndStamps.withDeclaredMethods(described, draft.settled()) : described, dataset);
-        List<Integer> worthStoring = Accumulations.stepsWorthStoring(chosen, levelOrder.variables(), frame, bounded);
-        stored = frame.isNoleap() ? bounded.besideLeapDays(worthStoring) : worthStoring;
+        var steps = StoredSteps.of(chosen, levelOrder.variables(), frame, bounded, toCheck, dataset);
+        stored = steps.indices();
         fileUnits = bounded.only(stored);
         schema = declared.apply(new Schema(
                 layout.geometry(positions),
@@ -194,9 +194,7 @@ public final class CfFile {
                 frame.calendar(),
                 levelOrder.variables(),
                 Accumulations.lengthOf(ofOneStepEach, frame, fileUnits),
-                frame.isNoleap() && fileUnits.timing() != Schema.Timing.TIMELESS
-                        ? Schema.LeapDays.NONE
-                        : Schema.LeapDays.AS_IN_CALENDAR));
+                steps.isNoleap() ? Schema.LeapDays.NONE : Schema.LeapDays.AS_IN_CALENDAR));
 
         description = new FileDescriber(file, directory, frame, packing, cache).describe(chosen);
 
@@ -227,6 +225,11 @@ public final class CfFile {
 
     public List<IngestUnit> units() {
         return fileUnits.units();
+    }
+
+    /** Those of the steps that are not among the units. */
+    public long cellsLeftOut() {
+        return (long) (layers.units() - stored.size()) * rows() * columns();
     }
 
     public Experiment experiment() {

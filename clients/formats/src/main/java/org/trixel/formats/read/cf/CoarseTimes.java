@@ -22,6 +22,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
+import org.trixel.model.time.NoleapTime;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -83,7 +84,7 @@ final class CoarseTimes {
         var coarse = new CoarseTimes(frame.time().get(), frame.isSwath() ? MAX_TRACK_TIMES : Integer.MAX_VALUE, cache);
         Calendar calendar = frame.time().get().calendar();
         if (step.isPresent()) {
-            return coarse.roundedTo(stepOf(draft.settled()), fileUnits, calendar);
+            return coarse.roundedTo(stepOf(draft.settled()), fileUnits, frame);
         }
         if (asks && (!frame.isSwath() || coarse.lieOnSteps())) {
             coarse.doubt(frame.timeNames(), calendar)
@@ -195,7 +196,8 @@ final class CoarseTimes {
     }
 
     /** Bounds may lie half way between the steps. */
-    private FileIngestUnits roundedTo(long length, FileIngestUnits fileUnits, Calendar calendar) {
+    private FileIngestUnits roundedTo(long length, FileIngestUnits fileUnits, CoordinateFrame frame) {
+        Calendar calendar = frame.calendar();
         var steps = new ArrayList<IngestUnit>();
         for (int step = 0; step < times.length; step++) {
             double reach = Math.max(2 * slack[step], length / 10.0);
@@ -210,11 +212,19 @@ final class CoarseTimes {
                     .findFirst()
                     .orElse(end);
             TimeRange bounds = ((IngestUnit.Step) fileUnits.units().get(step)).bounds();
+            LongUnaryOperator kept = time -> inCalendar(time, frame.isNoleap());
             steps.add(new IngestUnit.Step(
-                    round(times[step], length),
-                    FileIngestUnits.between(rounded.applyAsLong(bounds.start()), rounded.applyAsLong(bounds.end()))));
+                    kept.applyAsLong(round(times[step], length)),
+                    FileIngestUnits.between(
+                            kept.compose(rounded).applyAsLong(bounds.start()),
+                            kept.compose(rounded).applyAsLong(bounds.end()))));
         }
         return new FileIngestUnits(fileUnits.timing(), steps);
+    }
+
+    /** A {@code noleap} time that was rounded up to the end of 28 February is the start of 1 March. */
+    static long inCalendar(long rounded, boolean isNoleap) {
+        return isNoleap ? NoleapTime.plus(rounded, 0) : rounded;
     }
 
     static long round(long time, long length) {

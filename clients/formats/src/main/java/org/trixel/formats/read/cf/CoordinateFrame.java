@@ -45,6 +45,10 @@ record CoordinateFrame(
         return time.filter(TimeCoordinates::isNoleap).isPresent();
     }
 
+    boolean standsForNoleap() {
+        return time.filter(TimeCoordinates::standsForNoleap).isPresent();
+    }
+
     List<ArrayDimension> positionDimensions() {
         List<ArrayDimension> all = union(latitude.dimensions(), longitude.dimensions());
         return hasFixedPositions

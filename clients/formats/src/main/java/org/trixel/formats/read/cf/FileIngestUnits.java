@@ -13,7 +13,6 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Schema;
-import org.trixel.model.time.NoleapTime;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -82,22 +81,6 @@ record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
 
     FileIngestUnits only(List<Integer> indices) {
         return new FileIngestUnits(timing, indices.stream().map(units::get).toList());
-    }
-
-    /** Of some of its units, those that are no steps within a 29 February, which a {@code noleap} job's result has. */
-    List<Integer> besideLeapDays(List<Integer> indices) {
-        List<Integer> kept = indices.stream()
-                .filter(index -> !(units.get(index) instanceof IngestUnit.Step step
-                        && areTimeSteps()
-                        && NoleapTime.lacks(step.bounds().start())
-                        && NoleapTime.between(
-                                        step.bounds().start(), step.bounds().end())
-                                == 0))
-                .toList();
-        if (kept.isEmpty()) {
-            throw new UnreadableFile("all its steps lie in a 29 February, which its noleap calendar lacks");
-        }
-        return kept;
     }
 
     boolean isGranule() {

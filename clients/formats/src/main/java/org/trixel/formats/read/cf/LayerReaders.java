@@ -140,6 +140,28 @@ final class LayerReaders {
         return chosen.reader().read(fixed, firstRow, rowCount);
     }
 
+    /** Whether no cell of a variable has a value in this unit. */
+    boolean isEmpty(int unit, FileArray variable, boolean isZeroNothing) throws IOException {
+        int first = firstLayerOf(variable);
+        for (int layer = first; layer < first + layerCount(variable); layer++) {
+            for (int row = 0; row < plane.rows(); row += bandRows()) {
+                LayerValues band = read(unit, layer, row, Math.min(bandRows(), plane.rows() - row));
+                double zero = reachOfZero(band);
+                if (IntStream.range(0, band.length())
+                        .mapToDouble(band::value)
+                        .anyMatch(value -> isZeroNothing ? Math.abs(value) > zero : !Double.isNaN(value))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Packing with an offset keeps a zero only to the nearest step. */
+    static double reachOfZero(LayerValues band) {
+        return band.packing().offset() == 0 ? 0 : Math.abs(band.packing().scale()) / 2;
+    }
+
     /** Of all the values that have been read, fills aside. */
     long outOfRange() {
         return readers.stream().mapToLong(PlaneReader::outOfRange).sum();

@@ -169,7 +169,11 @@ final class PositionReader {
         if (timeStep > 1) {
             Arrays.setAll(
                     times,
-                    cell -> times[cell] == TimeUnits.NONE ? TimeUnits.NONE : CoarseTimes.round(times[cell], timeStep));
+                    cell -> times[cell] == TimeUnits.NONE
+                            ? TimeUnits.NONE
+                            : CoarseTimes.inCalendar(
+                                    CoarseTimes.round(times[cell], timeStep),
+                                    timeCoordinates.get().isNoleap()));
         }
         if (timePlane.columns() == plane.columns()) {
             return times;

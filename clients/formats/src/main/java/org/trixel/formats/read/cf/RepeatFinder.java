@@ -1,15 +1,21 @@
 package org.trixel.formats.read.cf;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.model.cells.LayerValues;
@@ -17,10 +23,20 @@ import org.trixel.model.cells.LayerValues;
 /**
  * Finds a sample file's {@link RepeatedCells}, and checks that a later file repeats the same ones. Each outer cell, and
  * each that may share its position, gets a 64-bit fingerprint of its position and all its values.
+ *
+ * <p>Equal values prove a copy only if chance would hardly give them: two gauges at one site are both 0 on a dry day.
  */
 final class RepeatFinder {
     /** Of a sample file, which may be a whole archive. An ingest compares every value. */
     private static final double MAX_VALUES_SAMPLED = 1 << 27;
+
+    /** So many different values do not agree by chance. Nor does one that has more digits than a gauge reports. */
+    private static final int TELLING_VALUES = 2;
+
+    private static final int MAX_ROUND_DIGITS = 4;
+
+    /** An ocean model gives all the blocks of land that it leaves out one position. */
+    private static final int MIN_CELLS_OF_PLACEHOLDER = 3;
 
     private final LayerReaders values;
     private final int columns;
@@ -30,6 +46,14 @@ final class RepeatFinder {
 
     private final long[] places;
     private final long[] fingerprints;
+
+    /** Of these cells, those that have any value, and those that have one besides 0. */
+    private final BitSet valued = new BitSet();
+
+    private final BitSet telling = new BitSet();
+
+    /** A few of the values besides 0 of those that share a position. */
+    private final Set<Double> sharedValues = new HashSet<>();
 
     private RepeatFinder(PositionReader positions, LayerReaders values) throws IOException {
         this.values = values;
@@ -51,10 +75,11 @@ final class RepeatFinder {
         fingerprints = places.clone();
     }
 
-    static RepeatedCells settle(PositionReader positions, LayerReaders values, boolean isSample, ReadingDraft draft)
+    static RepeatedCells settle(
+            PositionReader positions, LayerReaders values, ListLabels labels, boolean isSample, ReadingDraft draft)
             throws IOException {
         if (isSample && !draft.settled().has(ReadingKey.REPEATED)) {
-            return new RepeatFinder(positions, values).find(draft);
+            return new RepeatFinder(positions, values).find(labels, draft);
         }
         RepeatedEdges edges = RepeatedEdges.of(draft.settled(), values.plane());
         Optional<String> others = draft.settled().items(ReadingKey.REPEATED).stream()
@@ -65,9 +90,9 @@ final class RepeatFinder {
                 : new RepeatFinder(positions, values).check(edges, others);
     }
 
-    private RepeatedCells find(ReadingDraft draft) throws IOException {
+    private RepeatedCells find(ListLabels labels, ReadingDraft draft) throws IOException {
         // Most grids repeat no position, and then no value need be read.
-        if (laterAmong(places, RepeatedEdges.NONE).isEmpty()) {
+        if (laterAmong(places, RepeatedEdges.NONE).isEmpty() || (labels.isList() && labels.nameEachEntry())) {
             return RepeatedCells.NONE;
         }
         double all = (double) values.units() * values.count() * values.plane().rows() * columns;
@@ -75,6 +100,9 @@ final class RepeatFinder {
         RepeatedEdges edges = repeatedEdges();
         BitSet later = laterAmong(places, edges);
         BitSet going = laterAmong(fingerprints, edges);
+        if (labels.isList() && !(going.equals(later) && areProvenCopies(later, labels))) {
+            return RepeatedCells.NONE;
+        }
         int[] indices = later.stream().toArray();
         var staying = new BitSet();
         IntStream.range(0, indices.length).filter(at -> !going.get(indices[at])).forEach(staying::set);
@@ -82,8 +110,47 @@ final class RepeatFinder {
                         edges.lines().stream().map(String::valueOf),
                         OtherRepeats.itemFor(cellsAt(later), staying).stream())
                 .toList();
-        draft.settle(ReadingKey.REPEATED, String.join(",", items));
-        return new RepeatedCells(edges, cellsAt(going));
+        var found = new RepeatedCells(edges, cellsAt(going));
+        if (!labels.isList() && restsOnZeros(found, later)) {
+            draft.ask(
+                    ("some of its cells have the positions and values of others, but those values are 0, which does not"
+                                    + " show that they are copies. If they are, give `--repeated '%s'`; if not, `--repeated none`")
+                            .formatted(String.join(",", items)),
+                    ReadingKey.REPEATED,
+                    Reading.OPEN);
+        } else {
+            draft.settle(ReadingKey.REPEATED, String.join(",", items));
+        }
+        return found;
+    }
+
+    /** For a list, in which every later cell of a position has the values of the first. */
+    private boolean areProvenCopies(BitSet later, ListLabels labels) throws IOException {
+        var firsts = new HashMap<Long, Long>();
+        IntStream.range(0, cells.length).forEach(index -> firsts.putIfAbsent(places[index], cells[index]));
+        long[] originals = later.stream()
+                .mapToLong(index -> requireNonNull(firsts.get(places[index])))
+                .toArray();
+        return (sharedValues.size() >= TELLING_VALUES || sharedValues.stream().anyMatch(RepeatFinder::hasManyDigits))
+                && !labels.tellApart(cellsAt(later), originals);
+    }
+
+    private static boolean hasManyDigits(double value) {
+        return Float.isFinite((float) value)
+                && new BigDecimal(Float.toString((float) value))
+                                .stripTrailingZeros()
+                                .precision()
+                        > MAX_ROUND_DIGITS;
+    }
+
+    /** For a grid: whether cells that have only zeros would go, though no cell shows by other values that it is a copy. */
+    private boolean restsOnZeros(RepeatedCells found, BitSet later) {
+        int[] going = valued.stream()
+                .filter(index -> found.hold(cells[index], columns))
+                .toArray();
+        boolean arePlaceholders = going.length >= MIN_CELLS_OF_PLACEHOLDER
+                && IntStream.of(going).allMatch(index -> later.get(index) && places[index] == places[going[0]]);
+        return going.length > 0 && !arePlaceholders && IntStream.of(going).noneMatch(telling::get);
     }
 
     private RepeatedCells check(RepeatedEdges edges, Optional<String> others) throws IOException {
@@ -141,6 +208,7 @@ final class RepeatFinder {
     }
 
     private void addValues(int stepStride) throws IOException {
+        BitSet later = laterAmong(places, RepeatedEdges.NONE);
         for (int unit = 0; unit < values.units(); unit += stepStride) {
             for (int layer = 0; layer < values.count(); layer++) {
                 for (int index = 0; index < cells.length; ) {
@@ -151,10 +219,20 @@ final class RepeatFinder {
                             row,
                             Math.min(values.bandRows(), values.plane().rows() - row));
                     long first = (long) row * columns;
+                    double zero = LayerReaders.reachOfZero(band);
                     for (; index < cells.length && cells[index] < first + band.length(); index++) {
                         // Adding zero makes the two zeros alike.
                         double value = band.value((int) (cells[index] - first)) + 0.0;
                         fingerprints[index] = SharedPlaces.mix(fingerprints[index] ^ Double.doubleToLongBits(value));
+                        if (!Double.isNaN(value)) {
+                            valued.set(index);
+                        }
+                        if (Math.abs(value) > zero) {
+                            telling.set(index);
+                            if (sharedValues.size() < TELLING_VALUES && later.get(index)) {
+                                sharedValues.add(value);
+                            }
+                        }
                     }
                 }
             }

@@ -22,6 +22,15 @@ sealed interface TimeCoordinates {
         return false;
     }
 
+    /** Whether its standard dates say that they stand for those of the {@code noleap} calendar, as a result's do. */
+    default boolean standsForNoleap() {
+        return calendar() == Calendar.STANDARD
+                && arrays().getFirst()
+                        .attributes()
+                        .text(NoleapTime.SOURCE_CALENDAR)
+                        .equals(NoleapTime.CF_NAME);
+    }
+
     /** From the values of {@link #arrays} at one index; {@link TimeUnits#NONE} if they give no time. */
     long timeOf(double[] values);
 
@@ -62,11 +71,7 @@ sealed interface TimeCoordinates {
 
         @Override
         public boolean isNoleap() {
-            return units.calendar() == FileCalendar.NOLEAP
-                    || (calendar() == Calendar.STANDARD
-                            && array.attributes()
-                                    .text(NoleapTime.SOURCE_CALENDAR)
-                                    .equals(NoleapTime.CF_NAME));
+            return units.calendar() == FileCalendar.NOLEAP;
         }
 
         @Override

@@ -19,13 +19,18 @@ record TrackIds(CoordinateFrame frame, List<FileArray> variables, ChunkCache cac
             "(?i)(station|stn|site|platform|buoy|drifter|traj|trajectory)s?|call_?sign|(station|stn|site|platform|buoy"
                     + "|drifter|traj|trajectory|track|profile|float|ship|flight|storm|wmo)_?(id|name|number|code)s?");
 
+    static boolean isNamedAsIds(FileArray array) {
+        return array.attributes().has("cf_role")
+                || Stream.of(array.name(), CoordinateRole.standardName(array)).anyMatch(NAME.asMatchPredicate());
+    }
+
     boolean areIn(FileArray array) {
         if (array.attributes().has("cf_role")) {
             return array.dimensions().size() <= 2;
         }
         return frame.isSwath()
                 && (array.dimensions().size() == 1 || !array.holdsNumbers())
-                && (Stream.of(array.name(), CoordinateRole.standardName(array)).anyMatch(NAME.asMatchPredicate())
+                && (isNamedAsIds(array)
                         || (array.name().equalsIgnoreCase("id")
                                 && variables.stream().noneMatch(array::isSameAs)));
     }
