@@ -13,7 +13,7 @@
 
 GRIB's repeated fields are compared before one is passed over, and a ragged array's uncounted values are refused. Overlapping files and mosaics replace only by an option.
 
-**Fix.** `StoredSteps` (and `ingest/leap_days.py`, for data that needs no command) reads the step first. It goes only if it holds nothing, and its cells count as `dropped`.
+**Fix.** `KeptSteps` (and `ingest/leap_days.py`, for data that needs no command) reads the step first. It goes only if it holds nothing, and its cells count as `dropped`.
 If 29 February has values, the file has the standard calendar, and a `noleap` dataset refuses it. A standard dataset takes files with the attribute, so that the next year's can follow.
 A sum over no time that is not 0 is refused. Rounding keeps to the calendar. See [the decision](../decisions/no-drop-on-a-guess.md).
 

@@ -1,4 +1,4 @@
-"""A `noleap` job's result has standard dates, and an empty 29 February. The rules are the class StoredSteps's."""
+"""A `noleap` job's result has standard dates, and an empty 29 February. The rules are the class KeptSteps's."""
 
 import numpy as np
 import xarray as xr

@@ -185,7 +185,7 @@ public final class CfFile {
         List<Variable> described = describer.describe(chosen);
         levelOrder = LevelOrder.of(
                 isSample ? EndStamps.withDeclaredMethods(described, draft.settled()) : described, dataset);
-        var steps = StoredSteps.of(chosen, levelOrder.variables(), frame, bounded, toCheck, dataset);
+        var steps = KeptSteps.of(chosen, levelOrder.variables(), frame, bounded, toCheck, dataset);
         stored = steps.indices();
         fileUnits = bounded.only(stored);
         schema = declared.apply(new Schema(

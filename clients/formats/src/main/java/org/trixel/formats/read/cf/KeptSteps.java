@@ -22,9 +22,9 @@ import org.trixel.model.time.TimeRange;
  * @param indices in the file, rising
  * @param isNoleap whether the steps are those of the {@code noleap} calendar
  */
-record StoredSteps(List<Integer> indices, boolean isNoleap) {
+record KeptSteps(List<Integer> indices, boolean isNoleap) {
     /** @param dataset that which the file is to join; empty for a sample file */
-    static StoredSteps of(
+    static KeptSteps of(
             List<FileArray> variables,
             List<Variable> described,
             CoordinateFrame frame,
@@ -40,7 +40,7 @@ record StoredSteps(List<Integer> indices, boolean isNoleap) {
                         && (frame.isNoleap() || (frame.standsForNoleap() && !joinsStandardDates))
                 ? finder.withoutEmptyLeapDays(
                         lasting, dataset.filter(Schema::isNoleap).isPresent())
-                : new StoredSteps(lasting, false);
+                : new KeptSteps(lasting, false);
     }
 
     private record Finder(
@@ -91,7 +91,7 @@ record StoredSteps(List<Integer> indices, boolean isNoleap) {
         }
 
         /** A {@code noleap} job's result has an empty 29 February. If that has values, its dates are the standard calendar's. */
-        StoredSteps withoutEmptyLeapDays(List<Integer> steps, boolean joinsNoleap) throws IOException {
+        KeptSteps withoutEmptyLeapDays(List<Integer> steps, boolean joinsNoleap) throws IOException {
             var kept = new ArrayList<Integer>();
             for (int step : steps) {
                 if (!(units.areTimeSteps() && liesInLeapDay(boundsOf(step)))) {
@@ -102,13 +102,13 @@ record StoredSteps(List<Integer> indices, boolean isNoleap) {
                                 "it has values on %s, a day that the dataset's noleap calendar lacks. Create a dataset from this file, which then has the standard calendar",
                                 Calendar.STANDARD.format(boundsOf(step).start()));
                     }
-                    return new StoredSteps(steps, false);
+                    return new KeptSteps(steps, false);
                 }
             }
             if (kept.isEmpty()) {
                 throw new UnreadableFile("all its steps lie in a 29 February, which its noleap calendar lacks");
             }
-            return new StoredSteps(kept, true);
+            return new KeptSteps(kept, true);
         }
 
         /** A result names a count by its formula, and has 0 where there was nothing to count. */
