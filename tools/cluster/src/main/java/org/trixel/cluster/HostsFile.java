@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
@@ -47,7 +48,7 @@ public final class HostsFile {
     private static final Pattern NEVER_A_HOST = Pattern.compile("(?i)host[_-]?(name)?s?|ip|(ip[_-]?)?address");
 
     private final List<Member> members = new ArrayList<>();
-    private final Map<String, String> racksByName = new HashMap<>();
+    private final List<String> racks = new ArrayList<>();
     private final Set<String> hosts = new HashSet<>();
     private final int defaultPort;
     private int lineNumber;
@@ -69,7 +70,21 @@ public final class HostsFile {
                     ErrorCode.BAD_ARGUMENT,
                     "No host is listed. Give a line for each: its site, and its name or address.");
         }
-        return new Federation(file.members, tiling).withRacks(file.racksByName);
+        return file.numbered(tiling);
+    }
+
+    /** Only once all sites are known, since commands take a node's name or a site's, and no name may be both. */
+    private Federation numbered(Tiling tiling) {
+        Set<String> taken = members.stream().map(Member::site).collect(Collectors.toCollection(HashSet::new));
+        List<Member> named = new ArrayList<>();
+        Map<String, String> racksByName = new HashMap<>();
+        for (Member member : members) {
+            String name = NewNodeSetup.firstNameAt(member.site(), taken);
+            taken.add(name);
+            racksByName.put(name, racks.get(named.size()));
+            named.add(new Member(name, member.site(), member.host(), member.port(), member.raftPort()));
+        }
+        return new Federation(named, tiling).withRacks(racksByName);
     }
 
     /** Reads a name or an address, which may have a port. A node also listens on the port after that one. */
@@ -158,10 +173,8 @@ public final class HostsFile {
         if (!hosts.add(canonical(host))) {
             throw refusal("Host %s is listed twice. Each runs one node.", host);
         }
-        long number = 1
-                + members.stream().filter(member -> member.site().equals(site)).count();
-        members.add(new Member(site + "-" + number, site, host, address.getPort(), address.getPort() + 1));
-        racksByName.put(members.getLast().name(), rack);
+        members.add(new Member(site, site, host, address.getPort(), address.getPort() + 1));
+        racks.add(rack);
     }
 
     private static String canonical(String host) {

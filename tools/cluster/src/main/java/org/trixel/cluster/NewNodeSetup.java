@@ -1,5 +1,6 @@
 package org.trixel.cluster;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -33,9 +34,13 @@ final class NewNodeSetup {
         Set<String> taken = everyone.stream()
                 .flatMap(member -> Stream.of(member.name(), member.site()))
                 .collect(Collectors.toSet());
+        return firstNameAt(site, Sets.union(taken, Set.copyOf(spent)));
+    }
+
+    static String firstNameAt(String site, Set<String> taken) {
         return IntStream.iterate(1, number -> number + 1)
                 .mapToObj(number -> site + "-" + number)
-                .filter(name -> !taken.contains(name) && !spent.contains(name))
+                .filter(name -> !taken.contains(name))
                 .findFirst()
                 .orElseThrow();
     }

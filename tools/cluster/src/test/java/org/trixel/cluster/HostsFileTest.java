@@ -87,6 +87,11 @@ class HostsFileTest {
                 .hasMessageContaining("'oslo'");
     }
 
+    @Test
+    void noNodeGetsTheNameOfASite() {
+        assertThat(read("eu a\neu b\neu-2 c")).extracting(Member::name).containsExactly("eu-1", "eu-3", "eu-2-1");
+    }
+
     private static List<Member> read(String text) {
         return federation(text).members();
     }
