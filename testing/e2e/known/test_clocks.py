@@ -34,10 +34,12 @@ def test_a_version_does_not_age_while_the_catalog_is_frozen(federation, tmp_path
     load(cluster, "obs", file := write_globe(tmp_path / "obs.nc", 30))
     store = connect(cluster)
     first, began = store.version, time.monotonic()
+    store["obs"].v.sum().submit()
     cluster.json("ingest", "obs", file)
     cluster.freeze(*cluster.names())
     time.sleep(20)
     cluster.thaw(*cluster.names())
+    assert store.version > first
     time.sleep(3)
     outcome = cluster.call("dataset", "show", "obs", snapshot=first)
     chance(time.monotonic() - began < 30, "the catalog had worked for under 10 s")
