@@ -51,18 +51,21 @@ def test_a_granule_replaces_only_one_whose_times_it_meets(mirror, tmp_path):
     assert total(mirror, "track", "v") == 1 + 256 + 256
 
 
-def test_a_step_replaces_only_one_of_about_its_length(mirror, tmp_path):
-    def step(value, hours):
-        values = {"v": np.full((1, 2, 2), value / 4)}
-        return write_grid(tmp_path / f"{value}.nc", [0, 1], [0, 1], [0], values, bounds=[[0, hours]])
+def test_a_month_and_its_first_day_do_not_replace_each_other(mirror, tmp_path):
+    def steps(value, *days):
+        hours = 24 * np.array(days)
+        values, bounds = {"v": np.full((len(days) - 1, 2, 2), value / 4)}, np.c_[hours[:-1], hours[1:]]
+        return write_grid(tmp_path / f"{value}.nc", [0, 1], [0, 1], hours[:-1], values, bounds=bounds)
 
-    mirror.load("spans", step(1, 24))
-    for other in step(2, 31 * 24), step(4, 6):
-        assert "--replace" in refusal(mirror, "spans", other)
-    mirror.ingest("spans", step(8, 25))
-    assert total(mirror, "spans", "v") == 8
-    mirror.ingest("spans", step(16, 6), replace=True)
-    assert total(mirror, "spans", "v") == 16
+    days, month = steps(1, 0, 1, 2, 3), steps(8, 0, 31)
+    for name, own, other, expected in ("daily", days, month, 3), ("monthly", month, days, 8):
+        mirror.load(name, own)
+        assert "--replace" in mirror.cluster.call("ingest", name, other).failed()
+        assert total(mirror, name, "v") == expected
+    mirror.ingest("monthly", steps(16, 0, 10))
+    assert total(mirror, "monthly", "v") == 16
+    mirror.ingest("daily", month, replace=True)
+    assert total(mirror, "daily", "v") == 8 + 2
 
 
 def test_a_grib_field_is_replaced_only_by_the_same_quantity(mirror, tmp_path):

@@ -59,29 +59,8 @@ record NamesakeCheck(
                         .get()
                         .flatMap(manifest -> descriptions.refusalOf(manifest).stream())
                         .findFirst())
-                .or(this::refusalOfSteps);
-    }
-
-    /** Months differ a little, but a month is no new edition of its first day. */
-    private Optional<TrixelException> refusalOfSteps() {
-        Function<Long, Optional<TimeRange>> storedTimes = catalog.ingests().timesOfSteps(dataset.id());
-        return boundedSteps
-                .get()
-                .flatMap(step -> storedTimes
-                        .apply(step.time())
-                        .filter(stored -> stored.length() > 2 * step.span().length()
-                                || step.span().length() > 2 * stored.length())
-                        .map(stored -> new TrixelException(
-                                ErrorCode.SCHEMA_MISMATCH,
-                                "Dataset '%s' already has the step %s, with %s, and the new one has %s."
-                                        + " Nothing was ingested. Give steps of another length a dataset of their own. To"
-                                        + " discard what is stored, add --replace.",
-                                dataset.name(),
-                                dataset.schema().calendar().format(step.time()),
-                                describe(stored),
-                                describe(step.span())))
-                        .stream())
-                .findFirst();
+                .or(() ->
+                        new StepLengthCheck(catalog, dataset, boundedSteps.get().toList()).refusal());
     }
 
     private TrixelException refusalOf(Namesake namesake) {
