@@ -12,6 +12,7 @@ import trixel as tx
 from harness import grib
 from harness.exports import export
 from harness.files import Stored, write_grid, write_swath
+from harness.known import connect
 from harness.random_analyses import with_levels
 from harness.world import World
 
@@ -134,6 +135,12 @@ def test_a_part_of_a_granule_replaces_no_other_cells(mirror, tmp_path):
 
     def cells_of(name):
         return cluster.json("dataset", "show", name)["cells"]
+
+    for twin in "orbit.1", "orbit.2":
+        connect(cluster).ingest("twins", xr.load_dataset(files[1]), create=True, granule=twin)
+    for day in 1, 2:
+        cluster.json("export", "twins", "-o", tmp_path / "twins", "--time", f"2016-01-0{day}", f"2016-01-0{day + 1}")
+    assert len(list((tmp_path / "twins").iterdir())) == 4
 
     early, before = exported("days", "--time", "2016-01-01", "2016-01-02")
     (after,) = exported("days", "--time", "2016-01-02", "2016-01-03")

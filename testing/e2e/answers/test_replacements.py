@@ -35,7 +35,7 @@ def test_a_granule_replaces_only_one_whose_times_it_meets(mirror, tmp_path):
         return write_swath(path, [lat, lat + 1], [1, 2], [first, last], values, units=MILLISECONDS)
 
     mirror.load("track", granule(1, 0, 10**9, "long.nc"), granule(2, 100, 200))
-    sharing_an_end = granule(5, 200, 300), granule(6, 0, 105)
+    sharing_an_end = granule(5, 200, 300), granule(6, 0, 105), granule(7, 200, 200)
     for namesake in granule(4, 201, 300), granule(8, 0, 99), granule(16, 100, 200, lat=np.nan), *sharing_an_end:
         assert "--replace" in refusal(mirror, "track", granule(32, 0, 1, "other.nc"), namesake)
     assert total(mirror, "track", "v") == 3
@@ -62,6 +62,10 @@ def test_a_month_and_its_first_day_do_not_replace_each_other(mirror, tmp_path):
         mirror.load(name, own)
         assert "--replace" in mirror.cluster.call("ingest", name, other).failed()
         assert total(mirror, name, "v") == expected
+    day_before = write_grid(tmp_path / "before.nc", [0, 1], [0, 1], [0], {"v": np.ones((1, 2, 2))}, bounds=[[-24, 0]])
+    assert "--replace" in mirror.cluster.call("ingest", "daily", day_before).failed()
+    mirror.cluster.json("dataset", "create", "both", like=days)
+    assert "two series" in str(mirror.cluster.call("ingest", "both", days, month, keep_last=True))
     mirror.ingest("monthly", steps(16, 0, 10))
     assert total(mirror, "monthly", "v") == 16
     mirror.ingest("daily", month, replace=True)

@@ -8,7 +8,7 @@ import json
 import numpy as np
 import pytest
 
-from answers.test_bounds_and_noleap import CAPS, around, ones
+from answers.test_bounds_and_noleap import CAPS, LAT, around, ones
 from answers.test_level_labels import write as write_levels
 from harness.backup import compact, wipe_catalogs
 from harness.cluster import Cluster, trixel
@@ -28,6 +28,8 @@ COMMANDS = [
     (6, "ingest orbits day9/orbit.nc --replace"),
     (6, "dataset create totals --like totals.nc --totals v=running --restart 1d"),
     (9, "dataset create pinned --like totals.nc --totals v=running --restart 1d --tiles long"),
+    (6, "dataset create usual --like usual.nc"),
+    (6, "dataset create pair --like pair.nc"),
     (9, "dataset create model --like noleap.nc"),
     (9, "dataset create caps --like caps.nc"),
     (9, "dataset create ensemble --like ensemble.nc"),
@@ -63,6 +65,8 @@ def write_inputs(folder):
         write_swath(folder / f"{name}.nc", each, each, hour * each, {"v": each}, units="hours since 2020-01-01")
     save(grid(np.ones((4, 2, 2)).cumsum(0), [6, 12, 18, 24], units="mm"), folder / "totals.nc")
     ones(folder / "noleap.nc", [0, 1], [0, 1], calendar="noleap")
+    ones(folder / "usual.nc", LAT, cell_bounds={"lat": around(LAT, 5)})
+    write_levels(folder / "pair.nc", ["r1", "r2"], None, [1, 2], "2016-01-01")
     ones(folder / "caps.nc", CAPS, cell_bounds={"lat": around(CAPS, 5)})
     write_levels(folder / "ensemble.nc", [f"r{number}i1p1f1" for number in range(30)], None, range(30), "2016-01-01")
 

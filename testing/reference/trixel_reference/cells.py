@@ -32,7 +32,7 @@ class Unit:
             return True
         (first, last), (stored_first, stored_last) = self.span, stored.span
         common = min(last, stored_last) - max(first, stored_first) + 1
-        return 10 * common < min(last - first, stored_last - stored_first) + 1
+        return stored_first < first == stored_last or 10 * common < min(last - first, stored_last - stored_first) + 1
 
 
 @dataclass

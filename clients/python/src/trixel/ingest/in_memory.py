@@ -197,7 +197,7 @@ def _create(cells: "_Cells", options: Mapping[str, Any], reading: dict[str, str]
     request = partial(
         CreateRequest, id=request_id, dataset=dataset, force=force, step_sample=_step_sample(cells.positions)
     )
-    catalog.federation.call("CreateDataset", lambda ms: request(timeout_millis=ms), Empty)
+    catalog.federation.call("CreateDataset", lambda ms: request(timeout_millis=ms, reader="CHECKED"), Empty)
 
 
 def _step_sample(positions: Positions) -> CreateRequest.StepSample:

@@ -31,6 +31,7 @@ import org.trixel.protocol.v1.DatasetDescription;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.DropRequest;
+import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.MadeBy;
 import org.trixel.protocol.v1.RestoreRequest;
 
@@ -49,7 +50,8 @@ final class DatasetClient {
     void createDataset(Dataset dataset, Optional<StepSample> sample, boolean force) {
         CreateRequest.Builder request = CreateRequest.newBuilder()
                 .setId(UUID.randomUUID().toString())
-                .setDataset(DatasetWire.encode(dataset))
+                .setDataset(DatasetWire.encode(dataset.withoutUsualBounds()))
+                .setReader(IngestRequest.Reader.CHECKED)
                 .setForce(force);
         sample.ifPresent(steps -> request.getStepSampleBuilder()
                 .setIntervalMillis(steps.intervalMillis())

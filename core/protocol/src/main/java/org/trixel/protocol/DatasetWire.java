@@ -87,7 +87,7 @@ public final class DatasetWire {
     }
 
     /** Leaves out the labels that their dimension's meaning gives back. */
-    public static DatasetProto withoutRepeatedLabels(DatasetProto dataset) {
+    static DatasetProto withoutRepeatedLabels(DatasetProto dataset) {
         DatasetProto.Builder brief = dataset.toBuilder();
         for (DatasetProto.Variable.Builder variable : brief.getVariablesBuilderList()) {
             for (DatasetProto.Dimension.Builder each : variable.getDimensionsBuilderList()) {

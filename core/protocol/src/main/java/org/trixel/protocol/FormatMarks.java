@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.trixel.protocol.v1.DatasetProto;
 import org.trixel.protocol.v1.FormatProto;
 
 /** Reads the marks of {@code format.proto}, to tell which format a request cannot do without. Python's client does likewise. */
@@ -27,7 +28,8 @@ public final class FormatMarks {
     }
 
     private static Stream<FieldDescriptor> neededBy(Message message) {
-        return message.getAllFields().entrySet().stream()
+        Message brief = message instanceof DatasetProto dataset ? DatasetWire.withoutRepeatedLabels(dataset) : message;
+        return brief.getAllFields().entrySet().stream()
                 .filter(set -> !isDispensable(set.getKey()) && !isOff(set.getKey(), set.getValue()))
                 .flatMap(set -> Stream.concat(Stream.of(set.getKey()), neededWithin(set.getKey(), set.getValue())));
     }

@@ -132,7 +132,7 @@ public abstract class LoggedCatalog implements Catalog {
     public void create(UUID request, Dataset dataset, Duration timeout) {
         DatasetProto whole = DatasetWire.encode(dataset);
         if (view().format() < StateFormat.NEWEST) {
-            FormatMarks.latestNeededBy(DatasetWire.withoutRepeatedLabels(whole))
+            FormatMarks.latestNeededBy(whole)
                     .ifPresent(field -> requireFormat(
                             FormatMarks.since(field), "A dataset with '%s'".formatted(field.getName()), timeout));
         }

@@ -149,7 +149,7 @@ public final class ExportFolder implements CellSink, AutoCloseable {
         String other = "%s-%s.nc"
                 .formatted(
                         MoreFiles.getNameWithoutExtension(file),
-                        Hashing.farmHashFingerprint64().hashString(window.text(), StandardCharsets.UTF_8));
+                        Hashing.farmHashFingerprint64().hashString(name + " " + window.text(), StandardCharsets.UTF_8));
         checkReplaceable(folder.resolve(other), dataset);
         return other;
     }

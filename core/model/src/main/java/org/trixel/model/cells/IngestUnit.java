@@ -60,6 +60,7 @@ public sealed interface IngestUnit {
          */
         public static boolean mayBeNewEdition(TimeRange stored, Optional<TimeRange> times) {
             return times.filter(stored::overlaps)
+                    .filter(own -> own.start() == stored.start() || own.start() < stored.end() - 1)
                     .filter(own -> own.intersection(stored).length()
                             >= Math.ceilDiv(Math.min(own.length(), stored.length()), 10))
                     .isPresent();

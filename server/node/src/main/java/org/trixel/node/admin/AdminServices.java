@@ -22,6 +22,7 @@ import org.trixel.model.tile.StepSample;
 import org.trixel.model.tile.TileSizeRule;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DataServices;
+import org.trixel.node.ingest.EarlierReaders;
 import org.trixel.node.ingest.IngestNodes;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
@@ -125,6 +126,9 @@ public final class AdminServices {
     }
 
     private Empty createDataset(CreateRequest request) {
+        if (request.getDataset().containsReaderOptions("reading")) {
+            EarlierReaders.check(request.getReader(), catalog.view().format());
+        }
         Dataset dataset = withTileSize(DatasetCheck.decode(request.getDataset()).withoutUsualBounds(), request);
         Supplier<Dataset> check = () -> {
             maintenance.widening().checkHalo(dataset, dataset.ingestHalo(), request.getForce());

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.ingest.IngestLease;
@@ -160,7 +159,12 @@ final class BulkIngestService {
         parts.check(dataset);
         if (!request.getReplace()) {
             try {
-                new NamesakeCheck(catalog, dataset, parts::forEachGranule, Stream::empty, parts::manifests)
+                new NamesakeCheck(
+                                catalog,
+                                dataset,
+                                parts::forEachGranule,
+                                () -> parts.boundedSteps(dataset),
+                                parts::manifests)
                         .run(timeout);
             } catch (TrixelException e) {
                 // The pages may have been going as they were read, into the commit of an earlier call.

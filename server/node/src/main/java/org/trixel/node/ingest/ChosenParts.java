@@ -19,8 +19,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.state.BulkIngestRegistry;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
@@ -108,6 +111,20 @@ final class ChosenParts {
                     ErrorCode.BAD_ARGUMENT,
                     "Two parts of the ingest have the same step or granule. Nothing was ingested. Leave one out.");
         }
+    }
+
+    /** Those of each part in turn. */
+    Stream<List<IngestUnit.Step>> boundedSteps(Dataset dataset) {
+        return parts().stream()
+                .filter(_ -> dataset.schema().timing() == Schema.Timing.BOUNDED)
+                .map(part -> pagesOf(part)
+                        .flatMap(page -> registry.batchesOf(page).stream())
+                        .flatMap(batch -> IntStream.range(0, batch.getStepsCount())
+                                .mapToObj(place -> new IngestUnit.Step(
+                                        batch.getSteps(place),
+                                        BatchTable.extentOf(batch, place).boundsOf(batch.getSteps(place)))))
+                        .distinct()
+                        .toList());
     }
 
     /** Gives each granule's name, and the span of its cells' times if it has any. */

@@ -19,7 +19,7 @@ import org.trixel.protocol.v1.IngestManifest;
 
 /**
  * Refuses a unit that would replace one with which it may share only its time or name: one whose file described itself
- * otherwise, a step of quite another length, or a granule of other times. Some products give all their files one base name, and tell them
+ * otherwise, a step of another series, or a granule of other times. Some products give all their files one base name, and tell them
  * apart by folder.
  *
  * <p>It reads this node's replica of the catalog, which may be behind. That loses nothing: a commit that would replace
@@ -29,7 +29,7 @@ record NamesakeCheck(
         Catalog catalog,
         Dataset dataset,
         Granules granules,
-        Supplier<Stream<IngestUnit.Step>> boundedSteps,
+        Supplier<Stream<List<IngestUnit.Step>>> boundedSteps,
         Supplier<Stream<IngestManifest>> manifests) {
     interface Granules {
         /** Gives each granule's name, and the span of its cells' times if it has any. */
@@ -59,8 +59,10 @@ record NamesakeCheck(
                         .get()
                         .flatMap(manifest -> descriptions.refusalOf(manifest).stream())
                         .findFirst())
-                .or(() ->
-                        new StepLengthCheck(catalog, dataset, boundedSteps.get().toList()).refusal());
+                .or(() -> boundedSteps
+                        .get()
+                        .flatMap(part -> new StepLengthCheck(catalog, dataset, part).refusal().stream())
+                        .findFirst());
     }
 
     private TrixelException refusalOf(Namesake namesake) {

@@ -38,7 +38,6 @@ import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.IngestRequest.StepCase;
 import org.trixel.protocol.v1.SaveProto;
-import org.trixel.protocol.v1.SlabSourceProto;
 
 /**
  * The coordinator of an ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
@@ -266,7 +265,7 @@ final class StreamingIngestService {
                             catalog,
                             dataset,
                             pipeline::forEachGranule,
-                            pipeline::boundedSteps,
+                            () -> Stream.of(pipeline.boundedSteps().toList()),
                             () -> Stream.of(pipeline.units())));
             return ending.run(requests, pipeline, namesakes);
         } finally {
@@ -315,22 +314,13 @@ final class StreamingIngestService {
                 calls, dataset, catalog.view().federation().tilings().of(dataset), settings, pages);
     }
 
-    private void checkReader(IngestRequest.Start start, SlabSourceProto source) {
-        if (source.hasSaid()
-                && start.getReader() == IngestRequest.Reader.UNSTATED
-                && Feature.PRESENT_READERS.isIn(catalog.view().format())) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "Clients before release 0.5.0 misread some files and arrays, so nothing was ingested. Upgrade the"
-                            + " client. A program with a reader of its own sets 'reader' to CHECKED in its 'start'.");
-        }
-    }
-
     private void receiveCells(
             SlowClientGuard requests, IngestPipeline pipeline, CutterLimits limits, IngestRequest.Start start) {
         long maxCells = start.getMaxCells();
         for (IngestRequest next = requests.next(); !next.hasEnd(); next = requests.next()) {
-            checkReader(start, next.getSource());
+            if (next.getSource().hasSaid()) {
+                EarlierReaders.check(start.getReader(), catalog.view().format());
+            }
             SlabSource source = new SlabSource(
                     expect(next, StepCase.SOURCE).getSource(),
                     limits,

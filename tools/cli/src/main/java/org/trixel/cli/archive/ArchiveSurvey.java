@@ -28,6 +28,7 @@ import org.trixel.formats.read.FileFingerprint;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.CellWindow;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.StepSeries;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.FileDescription;
 import org.trixel.model.dataset.Geometry;
@@ -236,6 +237,13 @@ final class ArchiveSurvey {
             return Optional.of(
                     "their times do not meet, or hardly. To keep both, rename one, or ingest a link to it under another"
                             + " name. To discard the earlier one, add --replace");
+        }
+        if (new StepSeries(later.inFile())
+                .clashWith(new StepSeries(earlier.inFile()))
+                .isPresent()) {
+            return Optional.of(
+                    "their steps are of two series, by their bounds. Give each a dataset of its own; or to discard the"
+                            + " earlier one, add --replace");
         }
         if (timesOf(earlier)
                 .map(windowOf(earlier)::during)
