@@ -49,6 +49,26 @@ def parts_request(bare, dataset, bulk, parts):
     )
 
 
+def test_a_commit_of_days_does_not_replace_hours_that_came_meanwhile(mirror):
+    cluster, edges = mirror.cluster, np.arange(49)
+    values, bounds = {"v": np.ones((48, 2, 2), np.float32)}, np.c_[edges[:-1], edges[1:]]
+    file = write_grid(
+        mirror.folder / "hours.nc", LAT, LON, edges[:-1], values, units="hours since 1970-01-01", bounds=bounds
+    )
+    cluster.json("dataset", "create", "raced", like=file)
+    with BareClient(cluster) as bare:
+        dataset, bulk, days = describe(bare, "raced"), new_id(), 24 * HOUR_MILLIS * np.arange(3, dtype="<i8")
+        source = grid_source(dataset, days[:-1])
+        source.source.bounds = np.c_[days[:-1], days[1:]].tobytes()
+        with Stream.in_turn(bare, dataset, bulk_ingest=bulk) as stream:
+            stream.send(source, slab(np.ones(8, np.float32)), Request(end=Request.End()))
+            part = stream.receive().stored.part
+        cluster.json("ingest", "raced", file)
+        with pytest.raises(grpc.RpcError) as refusal:
+            bare.clients.CommitParts(parts_request(bare, dataset, bulk, [part]), timeout=PATIENCE_SECONDS)
+    assert error_code(refusal.value) == "SCHEMA_MISMATCH"
+
+
 def test_a_killed_clients_parts_are_never_seen_and_are_swept(mirror, random):
     cluster = mirror.cluster
     create(mirror, "abandoned", random)

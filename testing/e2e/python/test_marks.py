@@ -93,7 +93,7 @@ def test_an_earlier_dataset_takes_only_what_its_release_read_rightly(store, tmp_
     assert dataset.reader_options["reading"] == "1"
     dataset.name = "earlier"
     dataset.reader_options["found"] = dataset.reader_options["found"].replace("rules=3", "rules=2")
-    request = CreateRequest(id=str(uuid.uuid4()), dataset=dataset, timeout_millis=30_000)
+    request = CreateRequest(id=str(uuid.uuid4()), dataset=dataset, timeout_millis=30_000, reader="CHECKED")
     store._catalog.federation.call("CreateDataset", lambda _: request, Empty)
     ingest(store, "earlier", clean)
     for source, options in (widened, {}), (xr.load_dataset(widened), {}), (xr.load_dataset(widened), {"ignore": "x"}):

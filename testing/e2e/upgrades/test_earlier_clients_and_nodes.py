@@ -49,7 +49,8 @@ def test_the_last_release_ingests_until_it_is_final_and_its_versions_keep_their_
 
         cluster.json("upgrade", "finalize")
 
-        refused = earlier("ingest", "means", means, env=cluster.env())
-        assert (refused.returncode, "Upgrade the client" in refused.stderr) == (2, True), refused.stderr
+        for command in ("ingest", "means"), ("dataset", "create", "later", "--like"):
+            refused = earlier(*command, means, env=cluster.env())
+            assert (refused.returncode, "Upgrade the client" in refused.stderr) == (2, True), refused.stderr
         assert count() == (12, False)
         assert count("--snapshot", before) == (8, True)
