@@ -92,7 +92,7 @@ def test_an_earlier_dataset_takes_only_what_its_release_read_rightly(store, tmp_
     dataset = store._catalog.describe("present").message.dataset
     assert dataset.reader_options["reading"] == "1"
     dataset.name = "earlier"
-    dataset.reader_options["found"] = dataset.reader_options["found"].replace("rules=3", "rules=2")
+    dataset.reader_options["found"] = dataset.reader_options["found"].replace("rules=4", "rules=2")
     request = CreateRequest(id=str(uuid.uuid4()), dataset=dataset, timeout_millis=30_000)
     store._catalog.federation.call("CreateDataset", lambda _: request, Empty)
     ingest(store, "earlier", clean)

@@ -14,6 +14,8 @@ Numbers: TypeAlias = NDArray[Any]
 Box: TypeAlias = tuple[slice, ...]
 
 CHUNK_CELLS = 1 << 20
+# The attribute for what a format's library puts into integers that were never written.
+LIBRARY_FILL = "/library_fill"
 NORTH = {"standard_name": "latitude", "units": "degrees_north"}
 EAST = {"standard_name": "longitude", "units": "degrees_east"}
 TIME = {"standard_name": "time", "units": "milliseconds since 1970-01-01", "calendar": "proleptic_gregorian"}
@@ -95,6 +97,11 @@ def aside(attributes: Mapping[str, Any]) -> dict[str, Any]:
 def misread(how: str) -> dict[str, Any]:
     """Marks an array that release 0.2 misread, to keep it out of that release's datasets. `how` follows "it"."""
     return {"/misread": how}
+
+
+def misread_until_04(how: str) -> dict[str, Any]:
+    """The same, of every release up to 0.4."""
+    return {"/misread_until_0.4": how}
 
 
 def text(value: object) -> str:

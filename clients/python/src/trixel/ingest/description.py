@@ -11,12 +11,14 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray.conventions import encode_cf_variable
 
+from trixel.ingest import runs
 from trixel.ingest.positions import Positions, _millis
 
 _MAX_LETTERS = 100
 _MAX_LETTERS_OF_LIST = 2000
 _LETTERS_SHOWN = 80
 _LIST = "the list "
+_RUNS = "the runs of "
 _MAX_IDS = 100_000
 _NAME_OF_IDS = re.compile(
     r"(?i)(station|stn|site|platform|buoy|drifter|traj|trajectory)s?|call_?sign|(station|stn|site|platform|buoy"
@@ -101,7 +103,8 @@ def _facts_of_run(data: xr.Dataset, time_name: Hashable) -> dict[str, str]:
     for name, each in (starts or of_steps).items():
         if each.dims == time.dims and (starts or _is_lead(name, each)):
             steps = _millis(xr.DataArray(time))
-            facts[name] = _run_of(_millis(xr.DataArray(each)) if starts else steps - _lead_millis(each), steps)
+            begun = _millis(xr.DataArray(each)) if starts else steps - _lead_millis(each)
+            facts[name], facts[f"{_RUNS}{name}"] = _run_of(begun, steps), runs.describe(begun, steps)
     return facts
 
 
@@ -133,6 +136,6 @@ def _run_of(starts: NDArray[np.int64], steps: NDArray[np.int64]) -> str:
 
 def _abbreviated(place: str, text: str) -> str:
     """As the node would, so that a long attribute need not be sent."""
-    if len(text) <= (_MAX_LETTERS_OF_LIST if place.startswith(_LIST) else _MAX_LETTERS):
+    if len(text) <= (_MAX_LETTERS_OF_LIST if place.startswith((_LIST, _RUNS)) else _MAX_LETTERS):
         return text
     return f"{text[:_LETTERS_SHOWN]}... #{hashlib.sha256(text.encode()).hexdigest()[:12]}"

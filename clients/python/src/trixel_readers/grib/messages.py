@@ -3,6 +3,7 @@
 import functools
 import io
 import os
+import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -17,6 +18,28 @@ from trixel_readers.grib.keys import Keys
 _MAX_GAP_BYTES = 1 << 16
 _PADDING = bytes(range(33))
 _POSITIONS = {(0, 191, 1): NORTH, (0, 191, 2): EAST}
+
+_ECMWF = 98
+_MARS_LABELS_END, _MAX_LABELS_END = 17, 256
+_TIMED_DEFINITIONS = (11, 36)
+# What tells series apart in ECMWF's local definitions of edition 1, beside class, stream and experiment.
+_LABELS = {
+    "type": "marsType",
+    "system": "systemNumber",
+    "method": "methodNumber",
+    "origin": "dataOrigin",
+    "model": "marsModel",
+    "direction": "directionNumber",
+    "frequency": "frequencyNumber",
+    "satellite": "satelliteIdentifier",
+    "instrument": "instrumentIdentifier",
+    "band": "band",
+    "channel": "channelNumber",
+    "iteration": "iterationNumber",
+    "component": "componentIndex",
+    "quantile": "mars.quantile",
+    "reforecast": "referenceDate",
+}
 
 
 def read(path: Path, resources: ExitStack) -> ArrayFile:
@@ -34,6 +57,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
             by_digest[digest] = grids.grid_of(keys, str(len(by_digest) + 1) if by_digest else "")
         grid = by_digest[digest]
         attributes = (edition1 if keys["edition"] == 1 else edition2).describe(keys) | aside({"origin": _origin(keys)})
+        attributes["/labels"] = _labels_of_edition_1(keys) if keys["edition"] == 1 else _labels_of_edition_2(keys)
         values = functools.partial(_values, file, offset, place, grid)
         name = f"field{len(fields)}"
         fields.append(
@@ -53,6 +77,21 @@ def _origin(keys: Keys) -> str:
     if version := keys.text("experimentVersionNumber"):
         origin += f" class={keys.get('marsClass')} stream={keys.get('marsStream')} expver={version}"
     return origin
+
+
+def _labels_of_edition_1(keys: Keys) -> str:
+    return " ".join(f"{name}={keys.text(key)}" for name, key in _LABELS.items() if key in keys)
+
+
+def _labels_of_edition_2(keys: Keys) -> str:
+    """In the words of the class GribMessages."""
+    length = min(keys.get("section2Length"), _MAX_LABELS_END)
+    if keys["centre"] != _ECMWF or length < _MARS_LABELS_END:
+        return ""
+    section = eccodes.codes_get_message(keys.handle)[(start := keys["offsetSection2"]) : start + length]
+    definition, kind = struct.unpack_from(">5xH2xH", section)
+    rest = "" if definition in _TIMED_DEFINITIONS else section[_MARS_LABELS_END:].hex()
+    return f"type={kind}" + (f" local{definition}={rest}" if rest else "")
 
 
 def _fields(file: io.FileIO) -> Iterator[tuple[Keys, int, int]]:

@@ -13,7 +13,7 @@ from pyhdf.HDF import HDF
 from pyhdf.SD import SD, SDC
 
 from trixel_readers.arrays import Array, ArrayFile, Box, Numbers, identifier, text
-from trixel_readers.hdf import products, structure
+from trixel_readers.hdf import fills, products, structure
 
 _TYPES = {SDC.INT8: "i1", SDC.UINT8: "u1", SDC.UCHAR8: "u1", SDC.INT16: "i2", SDC.UINT16: "u2", SDC.INT32: "i4"}
 _TYPES |= {SDC.UINT32: "u4", SDC.FLOAT32: "f4", SDC.FLOAT64: "f8"}
@@ -42,6 +42,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
         arrays += products.place_trmm_grid(arrays, attributes)
     products.restate_packing(arrays, attributes)
     products.declare_unsigned(arrays)
+    fills.declare(arrays)
     structure.name_apart(arrays, metadata)
     return ArrayFile("HDF4", arrays, attributes)
 

@@ -11,10 +11,22 @@ import numpy as np
 import pyproj
 
 from trixel_readers import positions
-from trixel_readers.arrays import CHUNK_CELLS, TIME, Array, ArrayFile, Unreadable, aside, identifier, milliseconds, text
+from trixel_readers.arrays import (
+    CHUNK_CELLS,
+    TIME,
+    Array,
+    ArrayFile,
+    Unreadable,
+    aside,
+    identifier,
+    milliseconds,
+    misread_until_04,
+    text,
+)
 
 _UNITS = {"DBZH": "dBZ", "DBZV": "dBZ", "TH": "dBZ", "TV": "dBZ", "RATE": "mm h-1", "ACRR": "mm", "VIL": "kg m-2"}
-_AMOUNTS = ("RATE", "ACRR", "VIL")
+_FORMER_AMOUNTS = ("RATE", "ACRR", "VIL")
+_AMOUNTS = (*_FORMER_AMOUNTS, "URATE")
 _PACKING = ("gain", "offset", "nodata", "undetect")
 
 # Its numbers, and what the file says of them.
@@ -65,7 +77,7 @@ def _variable(name: str, steps: list[_Image]) -> Array:
         data, what = steps[box[0].start]
         stored = data[box[1:]]
         values = stored.astype(np.float64) * float(what.get("gain", 1)) + float(what.get("offset", 0))
-        for mark, meaning in [("undetect", 0 if quantity in _AMOUNTS else np.nan), ("nodata", np.nan)]:
+        for mark, meaning in [("undetect", 0 if _is_undetect_zero(what) else np.nan), ("nodata", np.nan)]:
             values[stored == float(what.get(mark, np.nan))] = meaning
         return values
 
@@ -76,6 +88,8 @@ def _variable(name: str, steps: list[_Image]) -> Array:
         "cell_methods": "time: sum" if quantity == "ACRR" else None,
         "level": said.get("prodpar") if is_level else None,
     }
+    if quantity not in _FORMER_AMOUNTS and any(_is_undetect_zero(what) for _, what in steps):
+        attributes |= misread_until_04("took the pixels where nothing was detected for missing")
     rest = _said(first.parent.parent, "how") | _said(first.parent, "how")
     rest |= {key: said[key] for key in said if key not in ("quantity", "prodpar", *_PACKING)}
     if "prodpar" in said and not is_level:
@@ -83,6 +97,13 @@ def _variable(name: str, steps: list[_Image]) -> Array:
         rest["prodpar"] = " ".join(f"{part:g}" if parts.dtype.kind in "iuf" else text(part) for part in parts)
     shape, chunks = (len(steps), *first.shape), (1, min(len(first), 1 + CHUNK_CELLS // first.shape[1]), first.shape[1])
     return Array(name, ("time", "y", "x"), shape, np.dtype(np.float64), read_box, attributes | aside(rest), chunks)
+
+
+def _is_undetect_zero(what: dict[str, Any]) -> bool:
+    if "undetect" not in what or what["undetect"] == what.get("nodata"):
+        return False
+    value = float(what["undetect"]) * float(what.get("gain", 1)) + float(what.get("offset", 0))
+    return value == 0 or text(what["quantity"]) in _AMOUNTS
 
 
 def _at(what: dict[str, Any], which: str) -> int:

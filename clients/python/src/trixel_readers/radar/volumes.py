@@ -16,6 +16,7 @@ import xradar
 
 from trixel_readers.arrays import (
     EAST,
+    LIBRARY_FILL,
     NORTH,
     TIME,
     Array,
@@ -25,16 +26,14 @@ from trixel_readers.arrays import (
     Unreadable,
     aside,
     identifier,
-    misread,
-    text,
 )
 from trixel_readers.positions import in_threads
 from trixel_readers.radar import plain_copies
-from trixel_readers.radar.plain_copies import BIN_RANGES, Plain
+from trixel_readers.radar.numbers import MARKS, PACKING, default_fill, unpacked
+from trixel_readers.radar.plain_copies import BIN_RANGES, BIN_SWEEPS, NO_SWEEP, Plain
 
-_PACKING = ("scale_factor", "add_offset", "_Unsigned", "valid_range", "valid_min", "valid_max")
-_MARKS = ("_FillValue", "missing_value", "_Undetect")
 _NAMES = ("units", "long_name", "flag_values", "flag_masks", "flag_meanings")
+_WITH_DEFAULT_FILLS = ("i2", "u2", "i4", "u4")
 _LISTED = {"coordinates": "time latitude longitude"}
 
 
@@ -42,6 +41,7 @@ _LISTED = {"coordinates": "time latitude longitude"}
 class Sweep:
     data: xr.Dataset
     site: tuple[float, float, float]
+    number: int
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -71,19 +71,14 @@ class Sweep:
 
     def moments(self) -> list[str]:
         plane = (*self.data["azimuth"].dims, "range")
-        return [str(name) for name, each in self.data.data_vars.items() if each.dims == plane and name != BIN_RANGES]
+        own = self.data.drop_vars([BIN_RANGES, BIN_SWEEPS], errors="ignore")
+        return [str(name) for name, each in own.data_vars.items() if each.dims == plane]
 
     def unpacked(self, name: str) -> Numbers:
-        if name not in self.data:
-            return np.array(np.nan)
-        stored, given = self.data[name].values, self.data[name].attrs
-        counts = stored.view(f"u{stored.itemsize}") if text(given.get("_Unsigned")) == "true" else stored
-        values: Numbers = counts.astype(np.float64) * float(given.get("scale_factor", 1))
-        values += float(given.get("add_offset", 0))
-        for mark in set(_MARKS) & {key for key in given if given[key] is not None}:
-            is_marked = np.isin(stored, np.asarray(given[mark]).astype(stored.dtype))
-            values[is_marked & ((mark != "_Undetect") | (values != 0))] = np.nan
-        return values
+        return unpacked(self.data[name]) if name in self.data else np.array(np.nan)
+
+    def numbers(self) -> Numbers:
+        return np.asarray(self.data.get(BIN_SWEEPS, self.number))
 
 
 def read(path: Path, resources: ExitStack) -> ArrayFile:
@@ -91,30 +86,32 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
     tree = open_tree(os.fspath(plain.path), mask_and_scale=False)
     resources.callback(tree.close)
     site = _site(tree.to_dataset())
-    sweeps = [Sweep(child.to_dataset(), site) for key, child in tree.children.items() if key.startswith("sweep")]
+    groups = [child.to_dataset() for key, child in tree.children.items() if key.startswith("sweep")]
+    sweeps = [Sweep(group, site, number) for number, group in enumerate(groups)]
     if not sweeps:
         raise Unreadable("it has no sweeps. Leave it out")
     if name == "ODIM":
-        _turn_to_first_ray(path, sweeps)
+        _turn_to_first_ray(plain.path, sweeps)
     times = np.concatenate([sweep.data["time"].values for sweep in sweeps])
-    numbers = {id(sweep): number for number, sweep in enumerate(sweeps)}
 
-    def geometry(name: str, dtype: str, of: Callable[[Sweep], Any], units: str, title: str) -> Array:
-        return _stacked(name, sweeps, np.dtype(dtype), of, _LISTED | {"units": units, "long_name": title})
+    def geometry(name: str, dtype: str, of: Callable[[Sweep], Any], units: str, title: str, **more: int) -> Array:
+        return _stacked(name, sweeps, np.dtype(dtype), of, _LISTED | {"units": units, "long_name": title} | more)
 
     arrays = [
         Array.of("time", ("ray",), (times - np.datetime64(0, "ms")) / np.timedelta64(1, "ms"), TIME),
         _stacked("latitude", sweeps, np.dtype("f8"), lambda sweep: sweep.positions[0], NORTH),
         _stacked("longitude", sweeps, np.dtype("f8"), lambda sweep: sweep.positions[1], EAST),
         *(_moment(each, sweeps) for each in sorted({each for sweep in sweeps for each in sweep.moments()})),
-        geometry("sweep", "i2", lambda sweep: numbers[id(sweep)], "1", "Number of the sweep, from 0"),
+        geometry("sweep", "i2", Sweep.numbers, "1", "Number of the sweep, from 0", _FillValue=NO_SWEEP),
         geometry("elevation", "f4", lambda sweep: sweep.per_ray("elevation"), "degrees", "Elevation angle"),
         geometry("azimuth", "f4", lambda sweep: sweep.per_ray("azimuth"), "degrees", "Azimuth angle"),
         geometry("range", "f4", lambda sweep: sweep.ranges, "m", "Distance along the beam"),
         geometry("altitude", "f4", lambda sweep: sweep.offsets[1], "m", "Altitude of the beam above sea level"),
     ]
-    for array in arrays if plain.misreading else ():
-        array.attributes = array.attributes | misread(plain.misreading)
+    for array in arrays:
+        array.attributes = array.attributes | plain.misreadings
+        if name != "ODIM" and array.dtype.str[1:] in _WITH_DEFAULT_FILLS and array.attributes.get("_FillValue") is None:
+            array.attributes[LIBRARY_FILL] = default_fill(array.dtype)
     return ArrayFile(name, arrays, aside({**tree.attrs, "site": site}))
 
 
@@ -125,12 +122,14 @@ def _open(path: Path, resources: ExitStack) -> tuple[str, Callable[..., Any], Pl
         if is_odim:
             return "ODIM", xradar.io.open_odim_datatree, plain_copies.of_odim(path, resources)
         if not is_flat:
-            return "CfRadial 2", xradar.io.open_cfradial2_datatree, Plain(path)
+            return "CfRadial 2", xradar.io.open_cfradial2_datatree, plain_copies.of_cfradial2(path, resources)
     return "CfRadial 1", xradar.io.open_cfradial1_datatree, plain_copies.of_cfradial1(path, resources)
 
 
 def _site(root: xr.Dataset) -> tuple[float, float, float]:
-    north, east, up = (np.unique(root[name].values).astype(float) for name in ("latitude", "longitude", "altitude"))
+    given = (np.unique(root[name].values).astype(float) for name in ("latitude", "longitude", "altitude"))
+    # A position that is given for each ray may be missing for some.
+    north, east, up = (each[~np.isnan(each)] if each.size > 1 else each for each in given)
     if north.size * east.size * up.size > 1:
         raise Unreadable(
             "its radar moves, so its beams depend on how the platform lay. Add arrays of each bin's latitude and"
@@ -155,7 +154,7 @@ def _turn_to_first_ray(path: Path, sweeps: list[Sweep]) -> None:
 def _moment(name: str, sweeps: list[Sweep]) -> Array:
     """It stays packed if every sweep has it, and packs it alike."""
     parts = [sweep.data[name] for sweep in sweeps if name in sweep.data]
-    packings = [{key: part.attrs.get(key) for key in _PACKING + _MARKS} for part in parts]
+    packings = [{key: part.attrs.get(key) for key in PACKING + MARKS} for part in parts]
     attributes = _LISTED | {key: parts[0].attrs.get(key) for key in _NAMES}
     if len(parts) < len(sweeps) or len(set(map(repr, packings))) > 1 or len({part.dtype for part in parts}) > 1:
         return _stacked(identifier(name), sweeps, np.dtype("f8"), lambda sweep: sweep.unpacked(name), attributes)

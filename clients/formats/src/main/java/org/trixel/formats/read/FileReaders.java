@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.cf.SeriesTotalsCheck;
@@ -46,7 +47,10 @@ public final class FileReaders {
     public static SampleFile sample(Path file, Reading given) {
         var draft = new ReadingDraft(given);
         try (var source = openSample(file, draft)) {
-            String version = source.errors().run(source.cells()::showsCorrections) ? "2" : "1";
+            boolean isNewlyRead = source.cells().variableAttributes().stream()
+                    .anyMatch(each ->
+                            each.has(ArrayAttributes.MISREAD_UNTIL_04) || each.has(ArrayAttributes.LIBRARY_FILL));
+            String version = isNewlyRead ? "3" : source.errors().run(source.cells()::showsCorrections) ? "2" : "1";
             return new SampleFile(
                     source.schema().withoutRootGroups(),
                     draft.settled().with(ReadingKey.READING, version).withFound(Reading.RULES, Reading.PRESENT_RULES),

@@ -2,6 +2,7 @@ package org.trixel.model.dataset;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
@@ -30,6 +31,12 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
 
     /** The place of the window to which an export has cut its granule. */
     public static final String EXPORTED_WINDOW = "exported window";
+
+    /** Begins the place of a variable's {@link ForecastRuns}. Two files need agree only where they overlap. */
+    public static final String RUNS = "the runs of ";
+
+    /** Begins the place of what ECMWF's labels say of a variable's series, beside its origin. */
+    public static final String LABELS = "the labels of ";
 
     private static final String SEPARATOR = ", ";
     private static final int MAX_LETTERS = 100;
@@ -64,22 +71,33 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
     /** Leaves out what is harmless or empty, and abbreviates the rest. */
     public static FileDescription of(Map<String, String> said) {
         SortedMap<String, String> kept = new TreeMap<>();
+        // Each has room of its own, so that a file's earlier facts stay as release 0.4 stored them.
+        keep(Maps.filterKeys(said, place -> !isSinceRelease05(place)), EXCESS, kept);
+        keep(Maps.filterKeys(said, FileDescription::isSinceRelease05), LABELS + " further variables", kept);
+        return new FileDescription(ImmutableSortedMap.copyOfSorted(kept));
+    }
+
+    private static boolean isSinceRelease05(String place) {
+        return place.startsWith(RUNS) || place.startsWith(LABELS);
+    }
+
+    private static void keep(Map<String, String> said, String placeOfExcess, Map<String, String> kept) {
         SortedMap<String, String> excess = new TreeMap<>();
         long letters = 0;
         for (var fact : new TreeMap<>(said).entrySet()) {
             if (!fact.getValue().isEmpty() && !HARMLESS.matcher(fact.getKey()).matches()) {
                 String place = abbreviated(fact.getKey(), MAX_LETTERS);
-                String value = abbreviated(fact.getValue(), place.startsWith(LIST) ? MAX_LETTERS_OF_LIST : MAX_LETTERS);
+                boolean isList = place.startsWith(LIST) || place.startsWith(RUNS);
+                String value = abbreviated(fact.getValue(), isList ? MAX_LETTERS_OF_LIST : MAX_LETTERS);
                 // The checksum of an excess sorts first and takes no room, so a description of a description is the
                 // same.
-                letters += place.equals(EXCESS) ? 0 : place.length() + value.length();
+                letters += place.equals(placeOfExcess) ? 0 : place.length() + value.length();
                 (letters <= MAX_TOTAL_LETTERS ? kept : excess).put(place, value);
             }
         }
         if (!excess.isEmpty()) {
-            kept.put(EXCESS, checksumOf(excess.toString()));
+            kept.put(placeOfExcess, checksumOf(excess.toString()));
         }
-        return new FileDescription(ImmutableSortedMap.copyOfSorted(kept));
     }
 
     /** The value for a {@link #LIST}. */
@@ -112,10 +130,18 @@ public record FileDescription(ImmutableSortedMap<String, String> facts) {
      */
     public boolean mayReplace(FileDescription stored, DatasetId dataset, Predicate<String> isInHistory) {
         Optional<DatasetId> origin = exportedFrom(isInHistory);
-        return differencesFrom(stored).stream()
-                        .allMatch(place -> place.equals(EXPORTED_WINDOW) || onlyAddsIds(place, stored))
+        return differencesFrom(stored).stream().allMatch(place -> mayDifferAt(place, stored))
                 || (origin.isPresent()
                         && (origin.get().equals(dataset) || origin.equals(stored.exportedFrom(isInHistory))));
+    }
+
+    /** A unit of release 0.4 does not know its run or labels, and its own file must still replace it. */
+    private boolean mayDifferAt(String place, FileDescription stored) {
+        return place.equals(EXPORTED_WINDOW)
+                || onlyAddsIds(place, stored)
+                || (place.startsWith(RUNS) && ForecastRuns.agree(at(place), stored.at(place)))
+                || (isSinceRelease05(place)
+                        && stored.facts.keySet().stream().noneMatch(FileDescription::isSinceRelease05));
     }
 
     /** An abbreviated list ends in its checksum, which no other list contains. */

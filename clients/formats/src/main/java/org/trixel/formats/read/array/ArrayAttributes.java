@@ -49,6 +49,18 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
     /** Not a file's attribute: what release 0.2 made of this array, in words that follow "an earlier release". */
     public static final String MISREAD = "/misread";
 
+    /** The same, of every release up to 0.4. */
+    public static final String MISREAD_UNTIL_04 = "/misread_until_0.4";
+
+    /** Not a file's attribute: what its library writes into the integers that were never given. Release 0.4 took it for a value. */
+    public static final String LIBRARY_FILL = "/library_fill";
+
+    /** Not a file's attribute: which run each step of a GRIB variable is of. */
+    public static final String RUNS = "/runs";
+
+    /** Not a file's attribute: ECMWF's labels of a GRIB variable, in the same words whichever library read it. */
+    public static final String LABELS = "/labels";
+
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern FORTRAN_EXPONENT = Pattern.compile("(?<=[\\d.])[dD](?=[-+]?\\d)");
 

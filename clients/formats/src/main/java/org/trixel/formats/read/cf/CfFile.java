@@ -50,7 +50,7 @@ public final class CfFile {
     private final LayerReaders layers;
     private final LevelOrder levelOrder;
     private final PositionReader positions;
-    private final boolean joinsFormerDataset;
+    private final Optional<Reading> formerReading;
 
     /**
      * The caller must refuse the file if this leaves doubts in the draft.
@@ -101,7 +101,7 @@ public final class CfFile {
         if (!isSample) {
             FormerReadings.check(chosen, draft);
         }
-        joinsFormerDataset = !isSample && FormerReadings.isBefore(3, draft.settled());
+        formerReading = Optional.of(draft.settled()).filter(its -> !isSample && FormerReadings.isBefore(4, its));
         ArrayAttributes ofGroups = file.attributesSeenFrom(chosen.getFirst().group());
         if (isSample
                 && variables.isEmpty()
@@ -207,7 +207,7 @@ public final class CfFile {
             held = constants.settle(schema.variables(), !fileUnits.isGranule(), draft);
         } else {
             fixed.checkUnmoved(schema.geometry(), dataset.get().geometry(), granule);
-            if (joinsFormerDataset) {
+            if (FormerReadings.isBefore(3, draft.settled())) {
                 FormerReadings.checkGrid(schema.geometry(), dataset.get().geometry(), positions);
             }
             sources.check(draft);
@@ -251,9 +251,7 @@ public final class CfFile {
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
         int inFile = levelOrder.fileLayers().get(layer);
         LayerValues values = layers.readSettled(stored.get(unit), inFile, firstRow, rowCount);
-        if (joinsFormerDataset) {
-            layers.checkUncorrected(inFile);
-        }
+        formerReading.ifPresent(reading -> layers.checkUncorrected(inFile, reading));
         return values;
     }
 

@@ -6,7 +6,7 @@ import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.NumberType;
 
 /**
- * NetCDF's default fills of integers. The library writes one into each cell that is masked or never written, and no
+ * NetCDF's and HDF4's default fills of integers. The library writes one into each cell that is masked or never written, and no
  * attribute names it. Bytes have none that counts, since all their values are commonly in use.
  */
 final class DefaultFills {
@@ -19,7 +19,8 @@ final class DefaultFills {
         }
         NumberType type = ValueDecoder.typeOf(attributes, stored);
         long allBits = -1L >>> (Long.SIZE - Byte.SIZE * stored.bytes());
-        long bits = stored.netcdfIntegerFill() & allBits;
+        Number fill = attributes.number(ArrayAttributes.LIBRARY_FILL, 0).orElse(stored.netcdfIntegerFill());
+        long bits = fill.longValue() & allBits;
         long signed = bits | ~allBits;
         double number = type.isUnsigned() ? UnsignedLong.fromLongBits(bits).doubleValue() : (double) signed;
         return isInValidRange(number, attributes, type) || isFlag(bits, allBits, attributes)

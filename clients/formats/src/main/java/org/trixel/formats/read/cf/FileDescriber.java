@@ -19,6 +19,7 @@ import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.FileDescription;
+import org.trixel.model.dataset.ForecastRuns;
 
 /**
  * Gathers a file's {@link FileDescription}: the attributes of the file, its groups, the variables that are stored and their further
@@ -36,6 +37,12 @@ record FileDescriber(
         file.groupAttributes().get().forEach((group, attributes) -> add(group.substring(1), attributes, said));
         for (FileArray variable : variables) {
             add(variable.name(), variable.attributes(), said);
+            said.put(
+                    FileDescription.RUNS + variable.name(),
+                    variable.attributes().text(ArrayAttributes.RUNS));
+            said.put(
+                    FileDescription.LABELS + variable.name(),
+                    variable.attributes().text(ArrayAttributes.LABELS));
             frame.furtherDimensionsOf(variable).stream()
                     .flatMap(dimension -> directory.axisOf(variable, dimension).stream())
                     .forEach(axis -> addCoordinate(axis, said));
@@ -59,7 +66,7 @@ record FileDescriber(
             } else if (ids.areIn(array)) {
                 said.put(FileDescription.LIST + array.path(), listOf(ids, array));
             } else if (hasStart ? isStartOfRun(array) : isOfSteps(array) && TimeOffsets.isLeadTime(array)) {
-                said.put(array.path(), runOf(array, frame.time().orElseThrow()));
+                addRuns(array, frame.time().orElseThrow(), said);
             }
         }
         return FileDescription.of(said);
@@ -96,8 +103,8 @@ record FileDescriber(
                 && TimeUnits.resembles(array.attributes().text("units"));
     }
 
-    /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times. */
-    private String runOf(FileArray startOrLead, TimeCoordinates time) throws IOException {
+    /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times and its runs. */
+    private void addRuns(FileArray startOrLead, TimeCoordinates time, Map<String, String> said) throws IOException {
         try {
             long[] steps = timesOf(time);
             long[] starts = startsOf(startOrLead, steps);
@@ -106,13 +113,21 @@ record FileDescriber(
                 leads.add(steps[step] - starts[step]);
             }
             if (leads.stream().allMatch(lead -> lead == 0)) {
-                return "";
+                return;
             }
-            return Arrays.stream(starts).distinct().count() == 1
-                    ? hoursOf(starts[0]) + " hours since 1970-01-01"
-                    : leads.stream().map(FileDescriber::hoursOf).collect(Collectors.joining(" ", "", " hours earlier"));
+            said.put(
+                    startOrLead.path(),
+                    Arrays.stream(starts).distinct().count() == 1
+                            ? hoursOf(starts[0]) + " hours since 1970-01-01"
+                            : leads.stream()
+                                    .map(FileDescriber::hoursOf)
+                                    .collect(Collectors.joining(" ", "", " hours earlier")));
+            said.put(
+                    FileDescription.RUNS + startOrLead.path(),
+                    ForecastRuns.describe(IntStream.range(0, steps.length)
+                            .mapToObj(step -> new ForecastRuns.Step(steps[step], starts[step]))));
         } catch (UnreadableFile _) {
-            return "unreadable";
+            said.put(startOrLead.path(), "unreadable");
         }
     }
 

@@ -25,17 +25,33 @@ final class FormerReadings {
 
     /** For what a file's attributes show. */
     static void check(List<FileArray> variables, ReadingDraft draft) {
-        if (isBefore(2, draft.settled())) {
-            variables.stream()
-                    .filter(variable -> variable.attributes().has(ArrayAttributes.MISREAD))
-                    .findFirst()
-                    .ifPresent(variable ->
-                            draft.ask(refusal(variable, variable.attributes().text(ArrayAttributes.MISREAD))));
-        }
+        checkUnmarked(2, ArrayAttributes.MISREAD, variables, draft);
+        checkUnmarked(4, ArrayAttributes.MISREAD_UNTIL_04, variables, draft);
         if (isBefore(3, draft.settled())) {
             variables.stream()
                     .filter(variable -> DoubtfulMarks.areMissing(variable, draft.settled()))
                     .forEach(variable -> draft.ask(refusal(variable, "took the cells that --marks hides for values")));
+        }
+    }
+
+    private static void checkUnmarked(int rules, String mark, List<FileArray> variables, ReadingDraft draft) {
+        if (isBefore(rules, draft.settled())) {
+            variables.stream()
+                    .filter(variable -> variable.attributes().has(mark))
+                    .findFirst()
+                    .ifPresent(variable ->
+                            draft.ask(refusal(variable, variable.attributes().text(mark))));
+        }
+    }
+
+    /** For a variable in which a number was met that an earlier release judged otherwise. */
+    static void checkCorrection(FileArray variable, Reading reading) {
+        boolean isOfLibrary = variable.attributes().has(ArrayAttributes.LIBRARY_FILL);
+        if (isBefore(isOfLibrary ? 4 : 3, reading)) {
+            String misreading = isOfLibrary
+                    ? "took the cells that were never written for values"
+                    : "passed over a mark or a valid range in the other precision, or NetCDF's default fill";
+            throw new UnreadableFile("%s", refusal(variable, misreading));
         }
     }
 
@@ -57,7 +73,7 @@ final class FormerReadings {
     }
 
     /** @param misreading words that follow "it" */
-    static String refusal(FileArray variable, String misreading) {
+    private static String refusal(FileArray variable, String misreading) {
         return ("the dataset is from an earlier release, which misread %s in such files: it %s. Create the"
                         + " dataset again; or if it holds no cells that were read so, give `--ignore %s`")
                 .formatted(variable.name(), misreading, WAIVER);

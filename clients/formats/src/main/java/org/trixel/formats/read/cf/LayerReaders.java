@@ -106,13 +106,9 @@ final class LayerReaders {
         return values;
     }
 
-    void checkUncorrected(int layer) {
+    void checkUncorrected(int layer, Reading reading) {
         if (layers.get(layer).reader().hasCorrected()) {
-            throw new UnreadableFile(
-                    "%s",
-                    FormerReadings.refusal(
-                            layers.get(layer).variable(),
-                            "passed over a mark or a valid range in the other precision, or NetCDF's default fill"));
+            FormerReadings.checkCorrection(layers.get(layer).variable(), reading);
         }
     }
 

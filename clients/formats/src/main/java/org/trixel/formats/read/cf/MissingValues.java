@@ -23,7 +23,7 @@ sealed interface MissingValues {
         /** Finite numbers, other than marks, that lay outside the range. */
         long outOfRange;
 
-        /** Numbers that release 0.3 judged otherwise. See {@link FormerReadings}. */
+        /** Numbers that an earlier release judged otherwise. See {@link FormerReadings}. */
         long corrected;
     }
 
@@ -221,9 +221,9 @@ sealed interface MissingValues {
         }
 
         /** The same rule, for integers small enough to be floats exactly. */
-        Floats asFloats() {
-            double[] none = {};
-            return new Floats(Arrays.stream(marks).asDoubleStream().toArray(), (double) min, (double) max, none, none);
+        Floats asFloats(double[] impliedMarks) {
+            double[] stated = Arrays.stream(marks).asDoubleStream().toArray();
+            return new Floats(stated, (double) min, (double) max, impliedMarks, new double[0]);
         }
 
         private static Optional<Long> castBound(NumberType type, Number bound) {

@@ -30,6 +30,10 @@ final class ValueDecoder {
     private final ByteOrder order;
     private final Packing packing;
     private final MissingValues missing;
+
+    /** At most one. */
+    private final double[] libraryFills;
+
     private final double storedOffset;
     private final ValidRange unpackedRange;
     private final MissingValues.Tally tally = new MissingValues.Tally();
@@ -55,6 +59,11 @@ final class ValueDecoder {
         missing = type.isFloat()
                 ? MissingValues.Floats.of(type, marks, implied, range)
                 : MissingValues.Integers.of(type, marks, range.min(), range.max());
+        libraryFills = attributes.has(ArrayAttributes.LIBRARY_FILL)
+                ? DefaultFills.of(attributes, array.numbers().type()).stream()
+                        .mapToDouble(fill -> type.isUnsigned() ? fill & ((1L << Byte.SIZE * type.bytes()) - 1) : fill)
+                        .toArray()
+                : new double[0];
         storedOffset = single(array, STORED_OFFSET, 0);
         unpackedRange = ValidRange.ofUnpacked(attributes, type);
         if (range.isEmpty() || unpackedRange.isEmpty()) {
@@ -74,7 +83,7 @@ final class ValueDecoder {
         return tally.outOfRange;
     }
 
-    /** Whether it has decoded a number that release 0.3 judged otherwise. */
+    /** Whether it has decoded a number that an earlier release judged otherwise. */
     boolean hasCorrected() {
         return tally.corrected > 0;
     }
@@ -145,8 +154,8 @@ final class ValueDecoder {
                 values[i] = shorts[i] & mask;
             }
         }
-        MissingValues.Floats floatRule = rule.asFloats();
-        if (!floatRule.admitsUpTo(1 << Byte.SIZE * type.bytes())) {
+        MissingValues.Floats floatRule = rule.asFloats(libraryFills);
+        if (libraryFills.length > 0 || !floatRule.admitsUpTo(1 << Byte.SIZE * type.bytes())) {
             floatRule.blank(values, tally);
         }
         return new LayerValues.Floats(values, packing);
@@ -157,8 +166,12 @@ final class ValueDecoder {
         long mask = type == NumberType.UINT32 ? 0xffffffffL : -1;
         for (int i = 0; i < count; i++) {
             long number = type.bytes() == 4 ? numbers.getInt(4 * i) & mask : numbers.getLong(8 * i);
+            boolean isUnwritten = MissingValues.Floats.contains(libraryFills, (double) number);
             if (rule.includes(number)) {
-                tally.outOfRange += rule.isMark(number) ? 0 : 1;
+                tally.outOfRange += rule.isMark(number) || isUnwritten ? 0 : 1;
+                values[i] = Double.NaN;
+            } else if (isUnwritten) {
+                tally.corrected++;
                 values[i] = Double.NaN;
             } else if (type == NumberType.UINT64) {
                 values[i] = UnsignedLong.fromLongBits(number).doubleValue();

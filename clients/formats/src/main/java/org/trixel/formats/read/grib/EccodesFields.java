@@ -30,6 +30,7 @@ final class EccodesFields implements Closeable {
             "missing_value",
             "GRIB_stepType",
             GribField.ORIGIN,
+            ArrayAttributes.LABELS,
             ArrayAttributes.MISREAD,
             ArrayAttributes.FORMER_NAME,
             ArrayAttributes.FORMER_UNITS,

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.dataset.Accumulation;
+import org.trixel.model.dataset.ForecastRuns;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
@@ -183,7 +185,10 @@ public final class GribFile {
                         allOf(fields, field -> String.valueOf(field.product().process())))
                 .with(
                         GribField.ORIGIN,
-                        allOf(fields, field -> field.attributes().text(GribField.ORIGIN)));
+                        allOf(fields, field -> field.attributes().text(GribField.ORIGIN)))
+                .with(
+                        ArrayAttributes.LABELS,
+                        allOf(fields, field -> field.attributes().text(ArrayAttributes.LABELS)));
         var scalars = new ArrayList<String>();
         first.parameter().definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
         first.otherSurface().ifPresent(kind -> scalars.add(coordinates.scalar("second_surface", kind)));
@@ -198,12 +203,14 @@ public final class GribFile {
         return fields.stream().map(textOf).distinct().sorted().collect(Collectors.joining("; "));
     }
 
-    /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times. */
+    /** Runs overlap in time. A file of one is known by its start, and one of several by its lead times and its runs. */
     private static ArrayAttributes withRun(ArrayAttributes attributes, List<GribField> fields) {
         var starts = new TreeSet<Long>();
         var leads = new TreeSet<Long>();
+        var steps = new HashSet<ForecastRuns.Step>();
         for (GribField field : fields) {
             long start = field.product().referenceTime().orElse(field.period().end());
+            steps.add(new ForecastRuns.Step(field.period().end(), start));
             starts.add(start);
             leads.add(field.period().end() - start);
         }
@@ -214,9 +221,11 @@ public final class GribFile {
                 ? attributes.with(
                         ArrayAttributes.ASIDE + "reference_time",
                         Instant.ofEpochMilli(starts.first()).toString())
-                : attributes.with(
-                        ArrayAttributes.ASIDE + "lead_times",
-                        leads.stream().map(Durations::format).collect(Collectors.joining(" ")));
+                : attributes
+                        .with(
+                                ArrayAttributes.ASIDE + "lead_times",
+                                leads.stream().map(Durations::format).collect(Collectors.joining(" ")))
+                        .with(ArrayAttributes.RUNS, ForecastRuns.describe(steps.stream()));
     }
 
     /** A dimension has only where its layers begin. Files are compared by this attribute, as by any that names levels. */

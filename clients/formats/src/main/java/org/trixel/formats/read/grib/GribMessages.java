@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +46,11 @@ final class GribMessages {
 
     private static final int ECMWF = 98;
     private static final int MARS_LABELS_END = 17;
+    private static final int MAX_LABELS_END = 256;
+
+    /** ECMWF's local definitions that go on with the time of an analysis, which changes within a series. */
+    private static final Set<Integer> TIMED_DEFINITIONS = Set.of(11, 36);
+
     private static final int EARLIER_BITMAP = 254;
     private static final int CALENDAR_OFFSET = 23;
     private static final Set<Integer> MODEL_CALENDARS = Set.of(1, 2);
@@ -57,6 +63,10 @@ final class GribMessages {
     private final EccodesFields eccodes;
     private final List<GribField> fields = new ArrayList<>();
     private boolean areAllPlain = true;
+
+    private record Labels(String ofOrigin, String others) {
+        static final Labels NONE = new Labels("", "");
+    }
 
     GribMessages(FileBytes bytes, RandomAccessFile input, EccodesFields eccodes) {
         this.eccodes = eccodes;
@@ -136,7 +146,8 @@ final class GribMessages {
                 bitmap = Objects.requireNonNull(lastBitmap, "a field refers to a bitmap that is not there");
             }
             int local = order.lastIndexOf('2', product);
-            String labels = local >= 0 && identification.getCenter_id() == ECMWF ? marsLabels(offsets.get(local)) : "";
+            Labels labels =
+                    local >= 0 && identification.getCenter_id() == ECMWF ? marsLabels(offsets.get(local)) : Labels.NONE;
             var values = new GribPackedValues(grid.getNumberPoints(), packing, bitmap, data);
             add(
                     new ProductSection(discipline, identification, definition),
@@ -146,22 +157,37 @@ final class GribMessages {
         }
     }
 
-    /** ECMWF's local section begins with its own number, and the class, type, stream and version of the experiment. */
-    private String marsLabels(long local) throws IOException {
-        if (ByteBuffer.wrap(bytes.read(local, 4)).getInt() < MARS_LABELS_END) {
-            return "";
+    /**
+     * ECMWF's local section begins with the number of its definition, and the class, type, stream and version of the
+     * experiment. The rest, such as a seasonal forecast's system and method, is compared without being understood.
+     */
+    private Labels marsLabels(long local) throws IOException {
+        int length = Math.min(ByteBuffer.wrap(bytes.read(local, 4)).getInt(), MAX_LABELS_END);
+        if (length < MARS_LABELS_END) {
+            return Labels.NONE;
         }
-        var section = ByteBuffer.wrap(bytes.read(local, MARS_LABELS_END));
-        return " class=%s stream=%s expver=%s"
-                .formatted(section.getShort(7) & 0xffff, section.getShort(11) & 0xffff, text(local + 13, 4));
+        var section = ByteBuffer.wrap(bytes.read(local, length));
+        int definition = section.getShort(5) & 0xffff;
+        String rest = HexFormat.of().formatHex(section.array(), MARS_LABELS_END, length);
+        return new Labels(
+                " class=%s stream=%s expver=%s"
+                        .formatted(section.getShort(7) & 0xffff, section.getShort(11) & 0xffff, text(local + 13, 4)),
+                "type=" + (section.getShort(9) & 0xffff)
+                        + (rest.isEmpty() || TIMED_DEFINITIONS.contains(definition)
+                                ? ""
+                                : " local%s=%s".formatted(definition, rest)));
     }
 
-    private void add(ProductSection section, GribGrid grid, GribPackedValues packed, String labels) throws IOException {
+    private void add(ProductSection section, GribGrid grid, GribPackedValues packed, Labels labels) throws IOException {
         int index = fields.size();
         var field = new GribField(
                 section.parameter(),
                 section.product(),
-                new ArrayAttributes(Map.of(GribField.ORIGIN, List.of(section.origin() + labels))),
+                new ArrayAttributes(Map.of(
+                        GribField.ORIGIN,
+                        List.of(section.origin() + labels.ofOrigin()),
+                        ArrayAttributes.LABELS,
+                        List.of(labels.others()))),
                 grid,
                 () -> unpack(index, packed));
         fields.add(field);

@@ -27,10 +27,10 @@ public record Reading(Map<ReadingKey, String> entries) {
     /** Stands, in a draft, for a choice that the user has yet to make. */
     public static final String OPEN = "?";
 
-    /** Under this name it is {@link #found} which release's rules a dataset was created with: 2 for 0.3, and 3 for 0.4. */
+    /** Under this name it is {@link #found} which release's rules a dataset was created with: 2 for 0.3, 3 for 0.4, and 4 for 0.5. */
     public static final String RULES = "rules";
 
-    public static final String PRESENT_RULES = "3";
+    public static final String PRESENT_RULES = "4";
 
     private static final Splitter ITEMS = Splitter.on(',').trimResults().omitEmptyStrings();
 

@@ -56,9 +56,10 @@ public enum ReadingKey {
     UNCHECKED_AMOUNTS(Kind.LIST, ""),
     /**
      * The version of these keys. Only a stored reading has it, so a client that lacks them refuses to ingest. It is 2 if
-     * release 0.3 would have misread the sample's values, which keeps that release's command out.
+     * release 0.3 would have misread the sample's values, which keeps that release's command out, and 3 if release
+     * 0.4 might have.
      */
-    READING(Kind.CHOICE, "", "1", "2");
+    READING(Kind.CHOICE, "", "1", "2", "3");
 
     enum Kind {
         TEXT,
