@@ -37,7 +37,8 @@ _RESTART = re.compile(rf"never|falls|(?!0)({_LENGTH}|([1-9]\d? ?)?(month|year)s?
 _SLAB_BYTES = 2 << 20
 _ALL = slice(None)
 # What an earlier release misread is kept out of the datasets that lack these rules.
-_RULES = 3
+_RULES = 4
+_RULES_OF_MARKS = 3
 _FOUND = f"rules={_RULES}"
 _FOUND_BY_READER = f"series=as in a file,{_FOUND}"
 
@@ -123,14 +124,18 @@ def _read(
         answers |= {key: settled[key] for key in ("constant", "unchecked-amounts", "found") if settled.get(key)}
     else:
         inspected = as_file.check_later(positions, names, answers) if is_asked else None
-    series.complete(schema, positions, inspected, known, is_readers=reading.get("found") not in ("rules=2", _FOUND))
+    is_readers = not re.fullmatch(r"rules=\d+", reading.get("found", ""))
+    series.complete(schema, positions, inspected, known, is_readers=is_readers)
     return cells, partial(_create, cells, options, answers)
 
 
 def is_former(dataset: DatasetProto, options: Mapping[str, Any]) -> bool:
-    """Whether it was created with an earlier release's rules, and the user has not vouched for its cells."""
+    """Whether it was created with earlier rules for marks, and the user has not vouched for its cells."""
     rules = int(pairs_of(dataset.reader_options.get("found", "")).get("rules", 1))
-    return rules < _RULES and "former-reading" not in f"{dataset.reader_options.get('ignore')} {options.get('ignore')}"
+    return (
+        rules < _RULES_OF_MARKS
+        and "former-reading" not in f"{dataset.reader_options.get('ignore')} {options.get('ignore')}"
+    )
 
 
 def _names(known: DatasetProto | None, options: Mapping[str, Any], usable: list[str]) -> list[str]:

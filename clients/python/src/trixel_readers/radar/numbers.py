@@ -65,7 +65,9 @@ def plain_geometry(data: xr.Dataset) -> dict[str, xr.Variable]:
 
 
 def _written(array: xr.DataArray) -> Numbers:
-    return unpacked(array if "_FillValue" in array.attrs else array.assign_attrs(_FillValue=default_fill(array.dtype)))
+    # xarray gives every float a fill of NaN, and leaves the default one where it found it.
+    has_fill = not np.isnan(array.attrs.get("_FillValue", np.nan)).all()
+    return unpacked(array if has_fill else array.assign_attrs(_FillValue=default_fill(array.dtype)))
 
 
 def _degrees(array: xr.DataArray) -> Numbers:
