@@ -24,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -64,8 +65,8 @@ final class FakeLeader implements AutoCloseable {
     /** A node that the voter knows to have left. */
     static final String GONE = "gone";
 
-    private static final VoterSeat LEADER = new VoterSeat("a2", "disk");
-    private static final VoterSeat RIVAL = new VoterSeat("a3", "disk");
+    static final VoterSeat LEADER = new VoterSeat("a2", "disk");
+    static final VoterSeat RIVAL = new VoterSeat("a3", "disk");
 
     final LocalHealth health = new LocalHealth();
 
@@ -179,6 +180,24 @@ final class FakeLeader implements AutoCloseable {
         return send(request);
     }
 
+    CompletableFuture<AppendEntriesReplyProto> appendSeats(long index, List<VoterSeat> seats) {
+        return send(entries(index, index, TERM, 0)
+                .setEntries(0, seatsEntry(index, seats).setTerm(TERM)));
+    }
+
+    private LogEntryProto.Builder seatsEntry(long index, List<VoterSeat> seats) {
+        LogEntryProto.Builder entry = LogEntryProto.newBuilder().setIndex(index);
+        for (VoterSeat each : seats) {
+            Member member = nodes.federation.member(each.node());
+            entry.getConfigurationEntryBuilder()
+                    .addPeersBuilder()
+                    .setId(ByteString.copyFromUtf8(each.id()))
+                    .setAddress(member.host() + ":" + member.raftPort())
+                    .setStartupRole(RaftPeerRole.FOLLOWER);
+        }
+        return entry;
+    }
+
     private AppendEntriesRequestProto.Builder entries(long first, long last, long term, int bytes) {
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(from(LEADER))
@@ -247,9 +266,19 @@ final class FakeLeader implements AutoCloseable {
     }
 
     InstallSnapshotReplyProto sayWhereTheLogBegins(long firstInLog) {
-        InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
-                .setServerRequest(from(LEADER))
-                .setLeaderTerm(TERM);
+        return sendNotice(firstInLog, InstallSnapshotRequestProto.newBuilder());
+    }
+
+    /** With the latest seats that the leader's log has, at an index. */
+    void sayWhereTheLogBegins(long firstInLog, long index, List<VoterSeat> seats) {
+        var _ = sendNotice(
+                firstInLog,
+                InstallSnapshotRequestProto.newBuilder()
+                        .setLastRaftConfigurationLogEntryProto(seatsEntry(index, seats)));
+    }
+
+    private InstallSnapshotReplyProto sendNotice(long firstInLog, InstallSnapshotRequestProto.Builder request) {
+        request.setServerRequest(from(LEADER)).setLeaderTerm(TERM);
         request.getNotificationBuilder()
                 .getFirstAvailableTermIndexBuilder()
                 .setTerm(TERM)
@@ -286,9 +315,13 @@ final class FakeLeader implements AutoCloseable {
 
     /** Brings the replica up to {@code last} past Raft, as when a node fetches the committed log from a peer. */
     void feedReplica(long last) {
+        feedReplica(last, TERM);
+    }
+
+    void feedReplica(long last, long term) {
         while (replica.index() < last) {
             replica.apply(Entry.newBuilder()
-                    .setTerm(TERM)
+                    .setTerm(term)
                     .setIndex(replica.index() + 1)
                     .build());
         }

@@ -7,7 +7,11 @@ import static org.trixel.catalog.TestFederation.await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.UUID;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,55 @@ class ReplacedEntriesTest {
         leader.assertAcknowledged(leader.append(9, 10, TERM));
 
         assertThat(leader.logFile("log_0-8")).doesNotExist();
+    }
+
+    /** A loss of power could otherwise keep the checkpoint, and bring the overruled entries back behind it. */
+    @Test
+    void aTruncationIsDurableBeforeTheCopyBecomesTheCheckpoint() throws Exception {
+        leader.assertAcknowledged(leader.append(0, 13, TERM - 1));
+        leader.feedReplica(8);
+        try (Recording syncs = new Recording()) {
+            syncs.enable("jdk.FileForce").withoutThreshold();
+            syncs.start();
+            leader.sayWhereTheLogBegins(9);
+            await("the copy is its checkpoint", () -> Files.exists(leader.logFile("../../checkpoint")));
+            syncs.dump(root.resolve("syncs.jfr"));
+        }
+
+        assertThat(RecordingFile.readAllEvents(root.resolve("syncs.jfr")).stream()
+                        .filter(event -> event.getEventType().getName().equals("jdk.FileForce"))
+                        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                        .map(event -> Path.of(event.getString("path")))
+                        .filter(path -> path.startsWith(root))
+                        .map(path -> String.valueOf(path.getFileName())))
+                .containsSubsequence("current", "checkpoint.next");
+    }
+
+    @Test
+    void aDiskWhoseLogIsReplacedByACopyOfALowerTermIsNoOldCopy() throws Exception {
+        leader.assertAcknowledged(leader.append(0, 8, TERM));
+        leader.feedReplica(8, TERM - 1);
+        leader.sayWhereTheLogBegins(9);
+        await("the copy is its checkpoint", () -> Files.exists(leader.logFile("../../checkpoint")));
+
+        leader.restartVoter();
+
+        assertThat(leader.logFile("log_0-8")).doesNotExist();
+        assertThat(leader.diskCoversMark()).isTrue();
+    }
+
+    @Test
+    void norIsItOnceRatisHasPurgedThatLog() throws Exception {
+        leader.assertAcknowledged(leader.append(0, 8, TERM));
+        leader.feedReplica(9, TERM - 1);
+        var _ = leader.askToInstallSnapshot(9);
+        await(
+                "the log is purged",
+                () -> Files.notExists(leader.logFile("log_inprogress_0"))
+                        && Files.notExists(leader.logFile("log_0-8")));
+        leader.voter().close();
+
+        assertThat(leader.diskCoversMark()).isTrue();
     }
 
     @Test

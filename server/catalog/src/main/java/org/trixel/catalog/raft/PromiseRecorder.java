@@ -56,7 +56,7 @@ final class PromiseRecorder implements ReplyInterceptor {
 
     /** Declares that the disk, which is at least in this state, has forgotten nothing that matters. */
     synchronized void begin(VoterState state) {
-        write(state.toBuilder().clearSeats().clearFormerSeats());
+        write(withoutReplaced(state).clearSeats().clearFormerSeats());
     }
 
     synchronized boolean hasBegun() {
@@ -126,6 +126,25 @@ final class PromiseRecorder implements ReplyInterceptor {
         }
     }
 
+    /**
+     * A copy has become the checkpoint, and stands for the whole log. Entries of a higher term than its were never
+     * committed, and may be forgotten.
+     */
+    synchronized void afterCopy() {
+        truncations.incrementAndGet();
+        if (recorded != null) {
+            write(withoutReplaced(recorded.getState()));
+        }
+    }
+
+    private VoterState.Builder withoutReplaced(VoterState state) {
+        return checkpoint
+                .place()
+                .filter(place -> place.getIndex() >= state.getLastIndex())
+                .map(place -> state.toBuilder().setLastTerm(place.getTerm()).setLastIndex(place.getIndex()))
+                .orElse(state.toBuilder());
+    }
+
     private void write(VoterState.Builder state) {
         DiskMarkRecord next = blank.toBuilder()
                 .setState(state)
@@ -137,7 +156,7 @@ final class PromiseRecorder implements ReplyInterceptor {
         }
     }
 
-    private LogFolderSync folder() {
+    LogFolderSync folder() {
         return requireNonNull(folder);
     }
 

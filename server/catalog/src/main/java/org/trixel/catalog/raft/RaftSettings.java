@@ -95,6 +95,7 @@ public record RaftSettings(
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
                         .intercept(new ReportedIndices(stateMachine::log))
+                        .intercept(stateMachine.repeatedAppends())
                         .intercept(new NoticeGuard(stateMachine::division))
                         .intercept(new ConfirmedVotes.Guard(stateMachine::division))
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))

@@ -42,6 +42,7 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.EarlyElections;
 import org.trixel.catalog.raft.workarounds.EndedThreads;
 import org.trixel.catalog.raft.workarounds.FailedApplier;
+import org.trixel.catalog.raft.workarounds.FailedTransfers;
 import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.RestartedAppenders;
 import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
@@ -118,6 +119,7 @@ public final class RaftVoter implements AutoCloseable {
             throws IOException, InterruptedException {
         Files.createDirectories(folder);
         VoterStates.removeEmptiedSeats(bootstrap, folder);
+        VoterStates.removeOverruledSeats(bootstrap, folder);
         RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(bootstrap.getId()));
         RaftCheckpoint checkpoint = new RaftCheckpoint(folder);
         PromiseRecorder promises = new PromiseRecorder(
@@ -373,13 +375,15 @@ public final class RaftVoter implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> requestTransfer(@Nullable RaftPeerId successor) throws IOException {
-        return server.transferLeadershipAsync(new TransferLeadershipRequest(
-                        client,
-                        division.getId(),
-                        division.getMemberId().getGroupId(),
-                        calls.incrementAndGet(),
-                        successor,
-                        TRANSFER_TIMEOUT_MILLIS))
+        var request = new TransferLeadershipRequest(
+                client,
+                division.getId(),
+                division.getMemberId().getGroupId(),
+                calls.incrementAndGet(),
+                successor,
+                TRANSFER_TIMEOUT_MILLIS);
+        return server.transferLeadershipAsync(request)
+                .whenComplete((_, _) -> FailedTransfers.end(division, request))
                 .thenApply(RaftClientReply::isSuccess);
     }
 

@@ -38,6 +38,7 @@ import org.trixel.catalog.raft.workarounds.CacheEviction;
 import org.trixel.catalog.raft.workarounds.FlushIndex;
 import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.LogFolderSync;
+import org.trixel.catalog.raft.workarounds.RepeatedAppends;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.StorageGuard;
 import org.trixel.catalog.state.CatalogReplica;
@@ -64,6 +65,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final VoterStart start;
     private final PromiseRecorder promises;
     private final VoteFloor floor;
+    private final RepeatedAppends repeatedAppends = new RepeatedAppends(this::log);
     private volatile @Nullable LogPurger purger;
     private volatile boolean awaitsCopy;
     private volatile boolean logFailed;
@@ -89,6 +91,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     PromiseRecorder promises() {
         return promises;
+    }
+
+    RepeatedAppends repeatedAppends() {
+        return repeatedAppends;
     }
 
     VoteFloor floor() {
@@ -157,6 +163,7 @@ final class RatisStateMachine extends BaseStateMachine {
         }
         purger = new LogPurger(retention, folder);
         reinitialize();
+        repeatedAppends.install(division);
         data().install(division);
     }
 
@@ -267,11 +274,14 @@ final class RatisStateMachine extends BaseStateMachine {
         Thread.startVirtualThread(() -> {
             try {
                 awaitTruncation(truncated);
+                // Or a loss of power could keep the checkpoint, and bring the overruled entries back behind it.
+                promises.folder().sync();
                 awaitCopy(firstInLog.getIndex());
                 Head durable = replica.sync();
                 checkpoint.advanceTo(TermIndex.valueOf(durable.getTerm(), durable.getIndex()));
+                promises.afterCopy();
                 installed.complete(checkpoint.place().orElseThrow());
-            } catch (InterruptedException | RuntimeException e) {
+            } catch (IOException | InterruptedException | RuntimeException e) {
                 installed.completeExceptionally(e);
             } finally {
                 awaitsCopy = false;

@@ -7,10 +7,12 @@ import java.io.Reader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -99,6 +101,41 @@ public final class VoterStates {
                 Files.delete(file);
             }
         }
+    }
+
+    /**
+     * Ratis stores the seats that come with a leader's notice as if they were committed, and would start with them, or not
+     * at all, after the log has overruled them. Each leader's first entry has seats, so the log then has the right ones.
+     */
+    static void removeOverruledSeats(Bootstrap bootstrap, Path seatFolder) throws IOException {
+        Path folder = filesOf(bootstrap, seatFolder);
+        Path file = folder.resolve(VOTE_FILE + ".conf");
+        if (!FileStatus.exists(file)) {
+            return;
+        }
+        LogEntryProto stored = LogEntryProto.parseFrom(Files.readAllBytes(file));
+        if (stored.getIndex() <= new RaftCheckpoint(seatFolder).index()) {
+            return;
+        }
+        List<LogEntryProto> rivals = new ArrayList<>();
+        for (LogSegmentFile segment : LogSegmentFile.in(folder)) {
+            if (segment.first() <= stored.getIndex() && stored.getIndex() <= segment.last()) {
+                var _ = segment.read(entry -> {
+                    if (entry.getIndex() == stored.getIndex() && !seatsOf(entry).equals(seatsOf(stored))) {
+                        rivals.add(entry);
+                    }
+                });
+            }
+        }
+        if (!rivals.isEmpty()) {
+            Files.delete(file);
+        }
+    }
+
+    private static List<Set<String>> seatsOf(LogEntryProto entry) {
+        return List.of(
+                Set.copyOf(idsOf(entry.getConfigurationEntry().getPeersList())),
+                Set.copyOf(idsOf(entry.getConfigurationEntry().getOldPeersList())));
     }
 
     private static Path filesOf(Bootstrap bootstrap, Path seatFolder) {

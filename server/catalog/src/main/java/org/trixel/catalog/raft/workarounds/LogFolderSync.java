@@ -48,6 +48,11 @@ public final class LogFolderSync {
         }
     }
 
+    /** For any thread. */
+    public void sync() throws IOException {
+        DurableFiles.sync(folder);
+    }
+
     /**
      * For the writer of the log, as it begins a sync.
      *
