@@ -156,7 +156,7 @@ public interface Catalog extends AutoCloseable {
     /** Whether this node has caught up since it started, and its disk is registered and not completely full. */
     boolean isReady();
 
-    /** As {@link #isReady}, but a full disk does not count. */
+    /** As {@link #isReady}, but neither a full disk nor receipts that have {@linkplain #lapseReceipts lapsed} count. */
     default boolean hasCaughtUp() {
         return isReady();
     }

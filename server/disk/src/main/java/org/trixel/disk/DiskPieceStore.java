@@ -186,6 +186,17 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     @Override
+    public boolean hasRoomInFolder() {
+        return room.hasRoom();
+    }
+
+    @Override
+    public boolean hasWorkingDisk() {
+        return !volumes.areListed()
+                || bays.reports().stream().anyMatch(disk -> disk.state() != DiskReport.State.FAILED);
+    }
+
+    @Override
     public boolean has(PieceKey key) {
         return inventory.hasUndoubted(PieceKeyCodec.encode(key));
     }

@@ -43,8 +43,22 @@ public interface PieceStore extends AutoCloseable {
      */
     void put(Map<PieceKey, byte[]> pieces);
 
-    /** Whether there is room beyond the reserve: any at all, or after a refused put, enough for that put. */
+    /** Whether there is room for pieces beyond the reserve: any at all, or after a refused put, enough for that put. */
     boolean hasRoom();
+
+    /** As {@link #hasRoom}, for temporary files in the node's own folder. Listed disks have no say in that. */
+    default boolean hasRoomInFolder() {
+        return hasRoom();
+    }
+
+    /** False if all its listed disks have failed. It then has no room, but is not full. */
+    default boolean hasWorkingDisk() {
+        return true;
+    }
+
+    default boolean isFull() {
+        return hasWorkingDisk() && !hasRoom();
+    }
 
     /** False for a piece that is in {@link #doubt}. */
     boolean has(PieceKey key);

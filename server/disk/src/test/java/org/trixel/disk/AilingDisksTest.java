@@ -97,6 +97,23 @@ class AilingDisksTest {
         }
     }
 
+    @Test
+    void theRoomInTheNodesFolderAndTheStateOfItsDisksAreToldApart() throws IOException {
+        try (PieceStore store = shelf.open(2)) {
+            shelf.freeBytes(0).set(1);
+            shelf.freeBytes(1).set(1);
+            await(store::isFull);
+            assertThat(store.hasRoomInFolder()).isTrue();
+
+            shelf.unmount(0);
+            shelf.unmount(1);
+            await(() -> !store.hasWorkingDisk());
+            assertThat(store.hasRoom()).isFalse();
+            assertThat(store.isFull()).isFalse();
+            assertThat(store.hasRoomInFolder()).isTrue();
+        }
+    }
+
     /** Syncing what is clean succeeds on such a disk. */
     private void refuseWrites() {
         shelf.fault = (disk, what) -> {

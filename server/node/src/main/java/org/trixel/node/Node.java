@@ -133,9 +133,9 @@ public final class Node implements AutoCloseable {
                 config.sweepAfter(),
                 catalog,
                 store,
-                new ChunkResultCache(dir.resolve("results"), store::hasRoom),
+                new ChunkResultCache(dir.resolve("results"), store::hasRoomInFolder),
                 own(new SummaryFolder(dir, store)).service(),
-                new ScratchFolder(dir, store::hasRoom),
+                new ScratchFolder(dir, store::hasRoomInFolder),
                 guard,
                 heap,
                 routes));

@@ -12,7 +12,6 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,7 +43,7 @@ import org.trixel.protocol.security.TokenHashes;
  * @param repairMbit how much repair traffic the node's whole site may send to one other site, in Mbit/s, unless the
  *     catalog has a rate
  * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
- * @param initialRetention is proposed to the catalog if nobody has set a retention yet; from then on the catalog
+ * @param initialRetention is proposed to a new catalog if nobody has set a retention yet; from then on the catalog
  *     decides
  * @param allowSmall whether the node may start in a federation that cannot survive the loss of a site and two more
  *     nodes. That saves machines; there is no gain to measure. Off so that nobody gets less than is promised unawares.
@@ -230,7 +229,7 @@ public record NodeConfig(
                         : Durations.parse(file.bucket()).toMillis());
         return new NodeConfig(
                 required("name", file.name()),
-                folder.resolve(required("dir", file.dir())),
+                DataFolders.dir(folder, required("dir", file.dir())),
                 disksOf(file, folder),
                 Objects.requireNonNullElse(file.listen(), "127.0.0.1"),
                 new SeedMembers(
@@ -265,14 +264,9 @@ public record NodeConfig(
     }
 
     private static List<Path> disksOf(File file, Path folder) {
-        List<Path> disks = new ArrayList<>();
-        for (String disk : Objects.requireNonNullElse(file.disks(), List.<String>of())) {
-            if (disk == null || disk.isBlank() || disk.lines().count() > 1) {
-                throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Each of 'disks' must be the path of a folder.");
-            }
-            disks.add(folder.resolve(disk).toAbsolutePath().normalize());
-        }
-        return List.copyOf(disks);
+        return Objects.requireNonNullElse(file.disks(), List.<String>of()).stream()
+                .map(disk -> DataFolders.disk(folder, Strings.nullToEmpty(disk)))
+                .toList();
     }
 
     public void write(Path path) throws IOException {

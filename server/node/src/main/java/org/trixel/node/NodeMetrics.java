@@ -21,6 +21,9 @@ record NodeMetrics(Member self, Catalog catalog, Path dir, PieceStore store, Dis
         if (!catalog.knowsLeader()) {
             return Optional.of("It knows of no leader of the catalog.");
         }
+        if (!store.hasWorkingDisk()) {
+            return Optional.of("All its disks for pieces have failed.");
+        }
         return watchdog.fault().map(fault -> "Its disk has failed.");
     }
 
@@ -31,7 +34,10 @@ record NodeMetrics(Member self, Catalog catalog, Path dir, PieceStore store, Dis
                 "trixel_ready", "Whether /readyz answers 200.", unreadiness().isEmpty());
         reportCatalog(metrics, catalog.view());
         boolean hasFailed = watchdog.fault().isPresent();
-        metrics.flag("trixel_disk_failed", "Whether the disk hangs or gives errors.", hasFailed);
+        metrics.flag(
+                "trixel_disk_failed",
+                "Whether the disk of its folder, or every disk for pieces, has failed.",
+                hasFailed || !store.hasWorkingDisk());
         if (!hasFailed) {
             reportDisk(metrics);
         }
@@ -60,7 +66,7 @@ record NodeMetrics(Member self, Catalog catalog, Path dir, PieceStore store, Dis
                 dir.toFile().getTotalSpace());
         metrics.gauge(
                 "trixel_disk_free_bytes", "The free space on it.", dir.toFile().getUsableSpace());
-        metrics.flag("trixel_disk_full", "Whether the node refuses pieces for lack of room.", !store.hasRoom());
+        metrics.flag("trixel_disk_full", "Whether the node refuses pieces for lack of room.", store.isFull());
         metrics.gauge("trixel_stored_bytes", "The size of the pieces that this node holds.", store.bytesStored());
         List<DiskReport> disks = store.disks();
         metrics.gauge(

@@ -45,10 +45,23 @@ class ClusterSetupTest {
         String plain = Files.readString(config);
         Files.writeString(config, plain + "disks: [one, /mnt/two/]");
         assertThat(NodeConfig.read(config).disks()).containsExactly(config.resolveSibling("one"), Path.of("/mnt/two"));
-        for (String bad : List.of("[one, ./one]", "[one, one/two]", "['']", "[null]")) {
+        for (String bad : List.of(
+                "[one, ./one]",
+                "[one, one/two]",
+                "['']",
+                "[null]",
+                "[/mnt/disk*]",
+                "[~/a]",
+                "[$HOME/a]",
+                "[/mnt/a /mnt/b]",
+                "['/mnt/a,/mnt/b']")) {
             Files.writeString(config, plain + "disks: " + bad);
             assertThatThrownBy(() -> NodeConfig.read(config)).hasMessageContaining("'disks'");
         }
+        // An earlier release may have made it, and filled it.
+        Path literal = Files.createDirectory(config.resolveSibling("disk*"));
+        Files.writeString(config, plain + "disks: [disk*]");
+        assertThat(NodeConfig.read(config).disks()).containsExactly(literal);
     }
 
     @Test

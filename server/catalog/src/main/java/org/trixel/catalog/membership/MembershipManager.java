@@ -60,6 +60,11 @@ public final class MembershipManager implements AutoCloseable {
     private StageTimer joining = new StageTimer();
     private Set<String> revoked;
     private volatile boolean ready;
+
+    /** With which it was last ready. It stays the catalog's while another start is due, after a disk was lost. */
+    private Optional<Registration> lastReadyAs = Optional.empty();
+
+    private volatile boolean caughtUp;
     private final AtomicLong lapsesDue = new AtomicLong();
 
     /** How many of those the identity's count of starts covers. */
@@ -110,7 +115,7 @@ public final class MembershipManager implements AutoCloseable {
     }
 
     public boolean hasCaughtUp() {
-        return ready;
+        return caughtUp;
     }
 
     /** Why this node does not use its seat yet, and for whom it waits. Empty if it does not wait. */
@@ -208,6 +213,7 @@ public final class MembershipManager implements AutoCloseable {
     @Override
     public void close() {
         ready = false;
+        caughtUp = false;
         supervisor.close();
     }
 
@@ -379,6 +385,11 @@ public final class MembershipManager implements AutoCloseable {
             new ReleaseFloor(node, peers).check();
             LOG.info("{} has joined the catalog, after {}.", node.self(), joining);
         }
+        if (isRegistered) {
+            lastReadyAs = Optional.of(node.identity().registration());
+        }
+        caughtUp =
+                isRegistered || lastReadyAs.filter(node.replica()::isRegistered).isPresent();
         ready = isRegistered;
     }
 
@@ -393,6 +404,8 @@ public final class MembershipManager implements AutoCloseable {
 
     private void renewDisk() {
         ready = false;
+        caughtUp = false;
+        lastReadyAs = Optional.empty();
         supervisor.startAfresh();
         node.identity().renewDisk();
     }

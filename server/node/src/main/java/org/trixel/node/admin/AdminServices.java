@@ -106,6 +106,7 @@ public final class AdminServices {
         List<Member> site = catalog.view().federation().membersAt(network.self().site());
         return Pong.newBuilder()
                 .setReady(catalog.isReady())
+                .setLacksDisks(!data.pieces().hasWorkingDisk())
                 .setLacksCatalog(!catalog.knowsLeader())
                 .setSite(network.self().site())
                 .setVersion(catalog.view().version())

@@ -163,7 +163,7 @@ final class StatusService {
                 .setLacksOnlyHinted(
                         missing.filter(MissingPieces.Total::areAllHinted).isPresent())
                 .setBytesStored(pieces.bytesStored())
-                .setDiskFull(!pieces.hasRoom())
+                .setDiskFull(pieces.isFull())
                 .addAllDisks(pieces.disks().stream().map(StatusService::encode).toList())
                 .setLeader(catalog.leads())
                 .setRunningSeat(catalog.runningSeat().map(VoterSeat::id).orElse(""))
@@ -193,6 +193,13 @@ final class StatusService {
     }
 
     private static boolean isDoneWithout(NodeStatus node) {
+        boolean lacksDisks = node.getDisksCount() > 0
+                && node.getDisksList().stream()
+                        .allMatch(disk -> !disk.getFault().isEmpty());
+        if (node.getAbsent() && lacksDisks && node.getSlots() == 0) {
+            // It is up, so its seat is as good as any.
+            return true;
+        }
         return (node.getDraining() || (node.getAbsent() && !node.getUp()))
                 && node.getSlots() == 0
                 && !node.getVoter()

@@ -101,7 +101,7 @@ public final class DatasetLookup {
     public DatasetList.Builder describe(Principal caller, DescribeRequest request, Supplier<LostBatches> losses) {
         String nameOrEmpty = request.getDataset();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        if (nameOrEmpty.isEmpty() || !catalog.isReady() || !(request.getMayBeStale() || catalog.syncByQuorum())) {
+        if (nameOrEmpty.isEmpty() || !catalog.hasCaughtUp() || !(request.getMayBeStale() || catalog.syncByQuorum())) {
             catalog.sync(timeout);
         }
         long snapshot =

@@ -147,7 +147,7 @@ public final class HaloExchange {
     }
 
     public HaloScratch newScratch() {
-        return new HaloScratch(scratch, pieces::hasRoom);
+        return new HaloScratch(scratch, pieces::hasRoomInFolder);
     }
 
     /** The leaves from which a batch's supplement for a target is cut. */

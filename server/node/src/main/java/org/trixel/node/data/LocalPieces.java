@@ -182,6 +182,18 @@ public final class LocalPieces {
         return store.hasRoom();
     }
 
+    public boolean hasRoomInFolder() {
+        return store.hasRoomInFolder();
+    }
+
+    public boolean hasWorkingDisk() {
+        return store.hasWorkingDisk();
+    }
+
+    public boolean isFull() {
+        return store.isFull();
+    }
+
     public long bytesStored() {
         return store.bytesStored();
     }

@@ -96,7 +96,7 @@ public final class SitePieces {
         this.catalog = catalog;
         this.store = store;
         long room = Math.min(HEAPS_ON_DISK * heapBytes, scratch.toFile().getUsableSpace() / FREE_DISK_SHARE);
-        pagesOnDisk = new PageFile<>(scratch.resolve("pages"), room, store::hasRoom);
+        pagesOnDisk = new PageFile<>(scratch.resolve("pages"), room, store::hasRoomInFolder);
         // As many as there may be pages on disk, since a small piece has only one.
         copies = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)

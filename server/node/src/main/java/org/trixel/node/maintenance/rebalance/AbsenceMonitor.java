@@ -3,6 +3,7 @@ package org.trixel.node.maintenance.rebalance;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,10 +30,12 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.HealingRequest;
 import org.trixel.protocol.v1.HealingSettings;
+import org.trixel.protocol.v1.Pong;
 
 /**
  * Begins and ends healing: marks a node that stays down as <em>absent</em> in the member registry, so that the
- * {@link Rebalancer} gives its slots to the rest of its site, and clears the mark when it answers again.
+ * {@link Rebalancer} gives its slots to the rest of its site, and clears the mark when it answers again. One whose
+ * disks have all failed counts as down.
  *
  * <p>It pings all members through a tree, ten times or more within the time that a node may be down, and those that did
  * not answer more often. Only the marks are durable, so a new leader times the other nodes' outages anew.
@@ -114,7 +117,7 @@ public final class AbsenceMonitor implements MaintenancePlanner {
             }
         } else if (!toMark.isEmpty() && mark(registryIndex, toMark, old -> old.withAbsent(true))) {
             LOG.warn(
-                    "Nodes {} have been down for {}, and their sites now make up for them",
+                    "Nodes {} have been down or without disks for {}, and their sites now make up for them",
                     toMark,
                     Durations.format(replaceAfter.toMillis()));
         }
@@ -122,12 +125,12 @@ public final class AbsenceMonitor implements MaintenancePlanner {
 
     /** A suspect is not asked, since the failure detector pings it until it answers. */
     private void ping(List<Member> nodes) {
-        Set<Member> up = network.askAll(
-                        nodes.stream().filter(node -> !network.isSuspect(node)).toList(),
-                        ClientsGrpc.getPingMethod(),
-                        Empty.getDefaultInstance(),
-                        PING_LIMIT)
-                .keySet();
+        Map<Member, Pong> pongs = network.askAll(
+                nodes.stream().filter(node -> !network.isSuspect(node)).toList(),
+                ClientsGrpc.getPingMethod(),
+                Empty.getDefaultInstance(),
+                PING_LIMIT);
+        Set<Member> up = Maps.filterValues(pongs, pong -> !pong.getLacksDisks()).keySet();
         if (hasPassed(MAX_GAP, lastCheck)) {
             downSince.clear();
         }

@@ -105,7 +105,7 @@ final class Scrubber {
 
     private void advance(ScrubMark reached) {
         mark = reached;
-        if (sinceMark.elapsed().compareTo(BETWEEN_MARKS) >= 0 && pieces.hasRoom()) {
+        if (sinceMark.elapsed().compareTo(BETWEEN_MARKS) >= 0 && pieces.hasRoomInFolder()) {
             sinceMark.restart();
             bytesStored = pieces.bytesStored();
             pieces.noteScrubMark(reached);

@@ -38,7 +38,7 @@ public final class SummaryFolder implements AutoCloseable {
     public SummaryFolder(Path nodeFolder, PieceStore pieces) {
         long maxBytes = maxBytes();
         Supplier<Long> limit = Suppliers.memoizeWithExpiration(
-                () -> pieces.hasRoom()
+                () -> pieces.hasRoomInFolder()
                         ? Longs.min(
                                 maxBytes,
                                 Math.max(MIN_BYTES, pieces.bytesStored() / SHARE_OF_PIECES),

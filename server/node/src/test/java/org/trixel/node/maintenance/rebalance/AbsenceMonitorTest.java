@@ -23,6 +23,7 @@ import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 class AbsenceMonitorTest {
     private final FakeNetwork network = new FakeNetwork();
+    private boolean lacksDisks;
     private UnreplicatedCatalog catalog;
     private AbsenceMonitor monitor;
     private Duration now = Duration.ZERO;
@@ -32,7 +33,10 @@ class AbsenceMonitorTest {
         List<Member> members = Stream.of("a1 a2 a3 a4 a5 a6 b1 b2 b3 c1 c2".split(" "))
                 .map(name -> new Member(name, name.substring(0, 1), name, 1, 2))
                 .toList();
-        network.routes.unary(ClientsGrpc.getPingMethod(), AccessRole.CLIENT, _ -> Pong.getDefaultInstance());
+        network.routes.unary(
+                ClientsGrpc.getPingMethod(),
+                AccessRole.CLIENT,
+                _ -> Pong.newBuilder().setLacksDisks(lacksDisks).build());
         catalog = new UnreplicatedCatalog(folder, new Federation(members, Tiling.DEFAULT));
         monitor = new AbsenceMonitor(network, catalog, () -> now);
     }
@@ -49,6 +53,20 @@ class AbsenceMonitorTest {
         assertThat(absentAfter(29, "a2")).isEmpty();
         assertThat(absentAfter(3, "a2")).containsExactly("a2");
         assertThat(absentAfter(1)).isEmpty();
+    }
+
+    @Test
+    void anAnswerFromANodeWithoutDisksDoesNotEndItsAbsence() {
+        assertThat(absentAfter(32, "a2")).containsExactly("a2");
+        // Between surveys only the absent node is asked.
+        lacksDisks = true;
+        network.suspects.clear();
+        now = now.plusSeconds(10);
+        monitor.plan();
+        assertThat(catalog.view()
+                        .federation()
+                        .isAbsent(catalog.view().federation().member("a2")))
+                .isTrue();
     }
 
     @Test
