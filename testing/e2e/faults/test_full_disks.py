@@ -7,9 +7,9 @@ import pytest
 
 from harness.bare import BareClient, client
 from harness.cluster import Cluster, concurrently, eventually
-from harness.disks import MIB, SmallDisks
+from harness.disks import MIB, SmallDisks, small_disk
 from harness.files import write_grid
-from harness.known import load, submit_padded, total_of, write_globe
+from harness.known import load, only_number, submit_padded, total_of, write_globe
 from harness.mirror import Mirror
 
 RESERVE = SmallDisks.SIZE // 4
@@ -145,3 +145,24 @@ def test_a_holder_that_lacks_a_declared_halo_does_not_refuse_the_job(tmp_path, r
             disks.fill(full, leave=RESERVE - 4 * MIB)
             cluster.start(full)
             mirror.check(job, node=full)
+
+
+def test_full_disks_for_pieces_refuse_no_stage(tmp_path):
+    with (
+        small_disk(tmp_path / "disk") as disk,
+        Cluster(tmp_path / "cluster", sites=1, nodes_per_site=1, processors=2) as cluster,
+    ):
+        (name,) = cluster.names()
+        cluster.stop(name)
+        config = cluster.folder / "config" / f"{name}.yaml"
+        config.write_text(f"{config.read_text()}\ndisks: [{disk}]\n")
+        cluster.start(name)
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 2))
+        (disk / "filler").write_bytes(bytes(SmallDisks.SIZE - RESERVE // 2))
+        eventually(lambda: cluster.status()["nodes"][0]["disk_full"], "the disk is full", pause=1)
+
+        maps = total_of("rain") | {"group": {"grid": "rain", "time": "day"}}
+        job = tmp_path / "job.json"
+        job.write_text(json.dumps({"with": {"maps": maps}, "from": "maps", "compute": {"n": "count(maps.total)"}}))
+        cluster.call("run", job, "-o", tmp_path / "n.csv", timeout="10s").succeeded()
+        assert only_number(tmp_path / "n.csv") == 90 * 180

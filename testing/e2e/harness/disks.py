@@ -4,6 +4,7 @@ import contextlib
 import errno
 import shutil
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -60,6 +61,17 @@ class SmallDisks:
         with contextlib.suppress(FileNotFoundError):
             return any(log.stat().st_size >= MIB for log in self.folders[name].glob("catalog/**/log_inprogress_*"))
         return False
+
+
+@contextlib.contextmanager
+def small_disk(folder: Path) -> Iterator[Path]:
+    """One for a node to list."""
+    folder.mkdir()
+    _mount(folder, SmallDisks.SIZE)
+    try:
+        yield folder
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def _mount(folder, size):
