@@ -143,7 +143,7 @@ def earlier_copy(mirror, name):
         dataset = store._catalog.describe(name).message.dataset
         dataset.name = f"earlier_{name}"
         dataset.reader_options["found"] = dataset.reader_options["found"].replace("rules=4", "rules=3")
-        request = CreateRequest(id=str(uuid.uuid4()), dataset=dataset, timeout_millis=30_000)
+        request = CreateRequest(id=str(uuid.uuid4()), dataset=dataset, timeout_millis=30_000, reader="CHECKED")
         store._catalog.federation.call("CreateDataset", lambda _: request, Empty)
     return dataset.name
 
