@@ -1,10 +1,13 @@
 """Those of xarray's methods that hand their work to a library, which would need the cells.
 
-Each is here in numpy's steps. xarray still gives the labels. One that gives `NotImplemented` is left to xarray.
+Each is here in numpy's steps. xarray still gives the labels. Each takes only the forms that it lists, and gives
+`NotImplemented` for any other, which is left to xarray.
 """
 
-from collections.abc import Callable, Hashable, Mapping
+import inspect
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from functools import partial
+from numbers import Integral
 from typing import Any
 
 import numpy as np
@@ -27,11 +30,11 @@ def node_of(x: xr.DataArray | xr.Variable) -> Node:
 def _each(method: Callable[..., Any]) -> Callable[..., Any]:
     """The method is given xarray's own lazy result and one variable, and gives that variable's values."""
 
-    def replaced(x: Any, /, *arguments: Any, **options: Any) -> Any:
+    def of_each(x: Any, /, *arguments: Any, **options: Any) -> Any:
         result = getattr(x, method.__name__.lstrip("_"))(*arguments, **options)
         return with_values(result, x, lambda own, old: method(own, old, *arguments, **options))
 
-    return replaced
+    return of_each
 
 
 def with_values(result: Any, x: Any, values: Callable[[xr.DataArray, xr.DataArray], Any]) -> Any:
@@ -65,16 +68,21 @@ def reduced_variable(
 @_each
 def _quantile(result: xr.DataArray, x: xr.DataArray, q: Any, dim: Any = None, **options: Any) -> Any:
     dims = [each for each in x.dims if each not in result.dims]
-    if not dims or options.get("method", "linear") not in METHODS:
+    if (
+        not dims
+        or options.keys() - {"method", "skipna", "keep_attrs"}
+        or options.get("method", "linear") not in METHODS
+    ):
         return NotImplemented
     return reduced_variable("quantile", x.variable, dims, {}, options | {"q": np.asarray(q, float)})
 
 
 def _filled(x: Any, dim: Hashable, limit: int | None, step: int) -> Any:
     if isinstance(x, xr.Dataset):
-        return x.map(lambda each: _filled(each, dim, limit, step) if dim in each.dims else each, keep_attrs=True)
-    if x.dtype.kind != "f":
-        return x.copy() if x.dtype.kind in "biu" else NotImplemented
+        found = {name: _filled(each, dim, limit, step) for name, each in x.items() if dim in each.dims}
+        return NotImplemented if any(each is NotImplemented for each in found.values()) else x.assign(found)
+    if x.dtype.kind != "f" or dim not in x.dims or not (limit is None or (isinstance(limit, Integral) and limit > 0)):
+        return x.copy() if x.dtype.kind in "biu" and dim in x.dims else NotImplemented
     ordered = x.variable.isel({dim: slice(None, None, step)})
 
     def forward(own: xr.Variable) -> xr.Variable:
@@ -90,13 +98,24 @@ def _filled(x: Any, dim: Hashable, limit: int | None, step: int) -> Any:
 def as_numbers(labels: Any, origin: Any = None) -> Any:
     """As xarray has them for interpolating and fitting: dates are nanoseconds, since 1970 or another origin."""
     labels = np.asarray(labels)
-    if labels.dtype.kind == "O" and hasattr(first := labels.flat[0], "calendar"):
-        labels = (
-            labels - (origin or first.replace(year=1970, month=1, day=1, hour=0, minute=0, second=0, microsecond=0))
-        ).astype("timedelta64[us]")
+    if _kind(labels) == "O":
+        epoch = labels.flat[0].replace(year=1970, month=1, day=1, hour=0, minute=0, second=0, microsecond=0)
+        labels = np.asarray(labels - (origin or epoch), "timedelta64[us]")
     elif labels.dtype.kind == "M":
         labels = labels - (np.datetime64("1970") if origin is None else origin)
-    return labels / np.timedelta64(1, "ns") if labels.dtype.kind == "m" else labels.astype(float)
+    if labels.dtype.kind != "m":
+        return labels.astype(float)
+    # Whole nanoseconds reach only 292 years.
+    tick = np.timedelta64(1, np.datetime_data(labels.dtype)[0])  # type: ignore[call-overload]
+    return labels / tick * (tick / np.timedelta64(1, "ns"))
+
+
+def _kind(labels: Any) -> str:
+    """Of labels that lie on a line: "f" for any numbers, "O" for cftime's dates, "M" or "m". Otherwise it is empty."""
+    own = np.asarray(labels)
+    if own.dtype.kind == "O":
+        return "O" * bool(own.size and all(hasattr(each, "calendar") for each in own.flat))
+    return "f" if own.dtype.kind in "iuf" else own.dtype.kind * (own.dtype.kind in "Mm")
 
 
 @_each
@@ -110,15 +129,21 @@ def _interp(
     kwargs: Any = None,
     **targets: Any,
 ) -> Any:
-    names = {**(coords or {}), **targets}.keys() & {*x.dims}
+    given = {**(coords or {}), **targets}
+    names = given.keys() & {*x.dims}
     if (
         method not in ("linear", "nearest")
         or kwargs
+        or x.dtype.kind == "b"
         or x.ndim < 2
         or not all(name in x.indexes and x.indexes[name].is_unique and x.sizes[name] > 1 for name in names)
     ):
         return NotImplemented
-    wanted = {name: result[name].variable.to_base_variable() for name in x.dims if name in names}
+    # xarray has parsed bare targets, but labels its result with an array's own coordinate in place of its values.
+    arrays = {name: given[name] if isinstance(given[name], xr.DataArray) else result[name] for name in names}
+    wanted = {name: xr.Variable(arrays[name].dims, arrays[name].values) for name in x.dims if name in names}
+    if not all(_kind(each.values) == _kind(x[name].values) != "" for name, each in wanted.items()):
+        return NotImplemented
     own = [dim for each in wanted.values() for dim in each.dims]
     if not {*own}.isdisjoint({*x.dims} - names):
         return NotImplemented
@@ -179,7 +204,8 @@ def _polyfit(x: Any, dim: Hashable, deg: int, skipna: bool | None = None, **opti
         or skipna is False
         or options
         or dim not in x.indexes
-        or any(dim not in each.dims for each in arrays.values())
+        or not (_kind(x[dim].values) in ("f", "M", "O") or x[dim].dtype == "timedelta64[ns]")
+        or any(dim not in each.dims or each.dtype.kind not in "iuf" for each in arrays.values())
     ):
         return NotImplemented
     labels, found = xr.Variable([dim], as_numbers(x[dim].values)), {}
@@ -294,6 +320,10 @@ def _gaps_interpolated(
         return NotImplemented
     if dim not in x.indexes or not (x.indexes[dim].is_monotonic_increasing and x.indexes[dim].is_unique):
         return NotImplemented
+    if _kind(x[dim].values) not in ("f", "M", "O") or not (
+        limit is None or (isinstance(limit, Integral) and limit > 0)
+    ):
+        return NotImplemented
     at = xr.DataArray(as_numbers(x[dim].values, x[dim].values[0]), dims=[dim])
     known = at.where(x.notnull()).transpose(*x.dims)
     low, high, start, end = (_filled(each, dim, None, step) for each in (x, known) for step in (1, -1))
@@ -301,13 +331,24 @@ def _gaps_interpolated(
     if limit is not None:
         between = between.where(_filled(x, dim, limit, 1).notnull())
     if max_gap is not None:
-        if (x[dim].dtype.kind in "MO") == isinstance(max_gap, int | float):
+        if (x[dim].dtype.kind in "MO") == isinstance(max_gap, int | float | np.floating | np.int64):
             return NotImplemented
         between = between.where(end - start <= (max_gap if x[dim].dtype.kind in "iuf" else pd.Timedelta(max_gap).value))
     return x.copy(data=x.where(x.notnull(), between).data)
 
 
-BY_NAME: dict[str, Callable[..., Any]] = {
+def replaced(name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    """A method of the first argument, if it is one of these and is called as they expect."""
+    if name not in _BY_NAME:
+        return NotImplemented
+    try:
+        inspect.signature(_BY_NAME[name]).bind(*arguments, **options)
+    except TypeError:
+        return NotImplemented
+    return _BY_NAME[name](*arguments, **options)
+
+
+_BY_NAME: dict[str, Callable[..., Any]] = {
     "quantile": _quantile,
     "ffill": lambda x, dim, limit=None: _filled(x, dim, limit, 1),
     "bfill": lambda x, dim, limit=None: _filled(x, dim, limit, -1),
