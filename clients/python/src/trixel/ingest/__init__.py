@@ -11,13 +11,14 @@ import xarray as xr
 
 from trixel import command
 from trixel.catalog import Catalog
-from trixel.errors import bad_argument
-from trixel.ingest import as_file, conventions, in_memory, marks, variables
+from trixel.errors import Refused, bad_argument
+from trixel.ingest import as_file, conventions, in_memory, lost_bounds, marks, variables
 from trixel.ingest.positions import unfit, with_bare_positions_as_coordinates
 
 Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
 _ONLY_FOR_CREATE = {"like", "variables", "halo_km", "halo_time", "tiles", "force", "reading", "restart"}
+_ONLY_FOR_CREATE |= {"positions", "repeated", "gaps"}
 _ONLY_FOR_INGEST = {"replace", "incremental", "commit_every", "keep_last"}
 
 
@@ -26,20 +27,43 @@ def store(
 ) -> dict[str, Any]:
     if not (name.isascii() and name.isidentifier()):
         raise bad_argument(f"{name!r} cannot name a dataset. Use letters, digits and _, and start with no digit.")
-    if isinstance(data, xr.Dataset):
-        data = with_bare_positions_as_coordinates(_in_numpy(data), options)
-        try:
-            return in_memory.store(catalog, name, data, is_new, granule, options)
-        except conventions.Unusual as trait:
-            if not command.is_installed():
-                raise unfit(f"only the trixel command can read it, since {trait}. Add that command to PATH") from None
-        return _store_as_file(catalog, name, data, is_new, granule, options)
+    source = data if isinstance(data, xr.Dataset) else _paths_in(data, granule)
+    try:
+        return _store(catalog, name, source, is_new, granule, options)
+    except Refused as refusal:
+        if refusal.code != "DATASET_EXISTS":
+            raise
+    # Another caller has created it meanwhile, so that one's reading holds.
+    return _store(catalog, name, source, False, granule, options)
+
+
+def _paths_in(data: Data, granule: str | None) -> list[str]:
     paths: list[Any] = list(data) if isinstance(data, Iterable) and not isinstance(data, str) else [data]
     if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
         raise bad_argument("Give ingest a path, a list of paths, or an xarray.Dataset.")
     if granule is not None:
         raise bad_argument("A file's granule is named by the file. Give granule only with an xarray.Dataset.")
-    return _store_files(catalog, name, [str(Path(path).expanduser().absolute()) for path in paths], is_new, options)
+    return [str(Path(path).expanduser().absolute()) for path in paths]
+
+
+def _store(
+    catalog: Catalog,
+    name: str,
+    data: xr.Dataset | list[str],
+    is_new: bool,
+    granule: str | None,
+    options: Mapping[str, Any],
+) -> dict[str, Any]:
+    if isinstance(data, list):
+        return _store_files(catalog, name, data, is_new, options)
+    data, options = lost_bounds.restored(catalog, _in_numpy(data), None if is_new else name, options)
+    data = with_bare_positions_as_coordinates(data, options)
+    try:
+        return in_memory.store(catalog, name, data, is_new, granule, options)
+    except conventions.Unusual as trait:
+        if not command.is_installed():
+            raise unfit(f"only the trixel command can read it, since {trait}. Add that command to PATH") from None
+    return _store_as_file(catalog, name, data, is_new, granule, options)
 
 
 def _in_numpy(data: xr.Dataset) -> xr.Dataset:

@@ -12,14 +12,17 @@ import xarray as xr
 from netCDF4 import default_fillvals
 from xarray.conventions import encode_cf_variable
 
+from trixel.bounds_notes import MAX_ROUNDING
 from trixel.ingest import encodings, variables
 from trixel.ingest.description import is_named_as_ids
-from trixel.ingest.positions import Positions
+from trixel.ingest.positions import Positions, has_latitudes
+from trixel.query.area import TURN
 
 # Those of a reading that change cells, each with the choices that do not.
 _CHOICES = {"packing": "usual", "round_times": "none", "leap_seconds": "ignored", "stamps": "as-given"}
 _CHOICES |= {"repeated": "none"}
 _STEPS_COMPARED = 8
+_MIN_LINES_RESAMPLED = 4
 _DEGREES = r"(decimal[ _])?(deg(rees?)?|°)?[ _]?({0}|{0[0]})?|1|none"
 # Attributes are compared by their letters alone.
 _OTHER_NAMES = re.compile(r"units?|valid(range|min|max)|unsigned|signedness|calendar(type)?|monthlengths")
@@ -60,6 +63,9 @@ def check_layout(data: xr.Dataset, reading: Mapping[str, Any]) -> None:
         raise Unusual("its times are put together from several arrays")
     if {"azimuth", "range"} <= data.variables.keys():
         raise Unusual("it may be a radar's, whose own position is not its cells'")
+    is_mapped = any("grid_mapping" in {*each.attrs, *each.encoding} for each in data.variables.values())
+    if is_mapped and not reading.get("latitude") and not has_latitudes(data):
+        raise Unusual("only a grid mapping gives its positions")
     has_own_positions = any(each.ndim > 1 and _is_latitude(name, each) for name, each in data.variables.items())
     for name, each in data.variables.items():
         if {"sample_dimension", "instance_dimension"} & each.attrs.keys():
@@ -99,6 +105,18 @@ def check_meaning(positions: Positions, names: list[str], totals: Mapping[str, s
                 raise Unusual(f"'{name}' has sums over different lengths of time")
 
 
+def check_gaps(positions: Positions) -> None:
+    """For the data that a dataset is created from. `interp` and `coarsen` keep the width of a finer grid's bounds."""
+    grid, gapped = positions.schema.rectilinear, []
+    for centres, offsets in (grid.latitudes, grid.row_bounds), (grid.longitudes, grid.column_bounds):
+        (lower, upper), steps = np.reshape(offsets, (-1, 2)).T, np.diff(centres) % TURN
+        if len(lower) >= _MIN_LINES_RESAMPLED and (steps + lower[1:] - upper[:-1] > MAX_ROUNDING).all():
+            gapped.append(steps / (upper - lower)[1:])
+    # One axis may have been thinned, if whole lines would fill its gaps.
+    if len(gapped) == 2 or any((abs(lines - lines.round()) > 0.1).any() for lines in gapped):
+        raise Unusual("its bounds leave a gap between all its cells, and gaps='real' does not say that they are meant")
+
+
 def check_repeats(positions: Positions, names: list[str]) -> None:
     """For the data that a dataset is created from. An ocean model's wrap and fold would count twice."""
     if not positions.schema.HasField("curvilinear") or not positions.space:
@@ -109,7 +127,7 @@ def check_repeats(positions: Positions, names: list[str]) -> None:
         return
     places = (positions.per_cell["latitudes"].astype(np.int64) << 32) + positions.per_cell["longitudes"]
     _, place_of, counts = np.unique(places.ravel(), return_inverse=True, return_counts=True)
-    if not (shared := np.flatnonzero(counts[place_of] > 1)).size:
+    if not (shared := np.flatnonzero((counts[place_of] > 1) & positions.is_placed.ravel())).size:
         return
     indices = np.unravel_index(shared, places.shape)
     chosen: dict[Hashable, Any] = dict.fromkeys(positions.dimensions, slice(_STEPS_COMPARED))
@@ -119,7 +137,7 @@ def check_repeats(positions: Positions, names: list[str]) -> None:
     distinct = len(np.unique(np.where(np.isfinite(cells), cells, np.inf), axis=0))
     # A list keeps all its entries if some at one place differ, or if they agree only in zeros and gaps.
     is_trivial = len(positions.steps) <= _STEPS_COMPARED and not np.nan_to_num(cells[:, 1:]).any()
-    if distinct < shared.size and not (len(along) == 1 and (is_trivial or distinct > (counts > 1).sum())):
+    if distinct < shared.size and not (len(along) == 1 and (is_trivial or distinct > np.unique(place_of[shared]).size)):
         raise Unusual("some of its cells only repeat others' positions and values")
 
 
@@ -127,6 +145,9 @@ def _traits(positions: Positions, names: list[str]) -> Iterator[str]:
     data = positions.data
     yield from _of_position(data[positions.latitude], "latitude", "north")
     yield from _of_position(data[positions.longitude], "longitude", "east")
+    is_on_axes = data[positions.latitude].ndim == data[positions.longitude].ndim == 1 and len(positions.space) == 2
+    if is_on_axes and positions.schema.HasField("curvilinear") and not positions.is_placed.all():
+        yield f"its axis '{positions.latitude}' reaches beyond a pole"
     for axis in (data[each] for name in names for each in data[name].dims if each not in positions.dimensions):
         if axis.size > 1 and _MAP_AXIS.fullmatch(str(axis.attrs.get("standard_name"))):
             yield f"its cells spread along '{axis.name}', but '{positions.latitude}' does not"

@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
 import netCDF4
@@ -30,6 +30,7 @@ class Export:
         self._series = {each["name"]: each for each in note["variables"] if each["array"] in data}
         self.names = list(self._series)
         self.constants = str(data.attrs.get("trixel_constants", ""))
+        self.repeated = str(data.attrs.get("trixel_repeated", ""))
         self.facts = {
             "exported dataset": note["dataset"],
             "exported generation": str(note.get("generation", 0)),
@@ -49,9 +50,8 @@ class Export:
             if not all(data[name].ndim for name in needed - {time}):
                 return None
             named = [each["array"] for each in note["variables"] if each["scalars"] and each["array"] in data]
-            if time is None or (
-                _is_of_one_file(data[time]) and not any(_is_spliced(data[each], time, data.attrs) for each in named)
-            ):
+            is_joined = any(_is_spliced(data[each], time, data.attrs) for each in named)
+            if not is_joined and (time is None or _is_of_one_file(data[time])):
                 return cls(data, note)
             if named:
                 raise unfit(
@@ -153,26 +153,50 @@ def _is_exported(array: xr.Variable, note: Mapping[str, Any]) -> bool:
         return True
 
 
-def _is_spliced(array: xr.DataArray, time: str, attributes: Mapping[Any, Any]) -> bool:
-    """Whether some steps have its file's values and others do not, as in a join of two exports of the same times."""
-    if array.sizes.get(time, 1) < 2:
-        return False
+def _is_spliced(array: xr.DataArray, time: str | None, attributes: Mapping[Any, Any]) -> bool:
+    """Whether it has more cells than its file, or some steps, rows or columns have the file's values and others not."""
+    if array.size > math.prod(array.encoding.get("original_shape", array.shape)):
+        return True
     try:
         with xr.open_dataset(array.encoding["source"], cache=False) as file:
             if any(str(file.attrs.get(key)) != str(attributes.get(key)) for key in ("trixel_export", "snapshot_id")):
                 return False
-            written = file[array.name].sel({each: array[each].values for each in array.coords if each in file.indexes})
-            if written.sizes != array.sizes:
-                return False
-            verdicts: set[bool] = set()
-            length = max(1, _VALUES_AT_ONCE * array.sizes[time] // max(1, array.size))
-            for first in range(0, array.sizes[time], length):
-                own, its = (each.variable[{time: slice(first, first + length)}].compute() for each in (array, written))
-                own = own.transpose(time, ...)
-                verdicts.update(map(_is_another_field, own.values, its.transpose(*own.dims).values))
-            return len(verdicts) > 1
+            labels = {each: array[each].values for each in array.coords if each in file.indexes}
+            if any(_reach_beyond(values, file[each]) for each, values in labels.items()):
+                return True
+            written = file[array.name].sel(labels)
+            return written.sizes == array.sizes and any(
+                _is_spliced_along(each, array, written, _is_another_field if each == time else _is_another_line)
+                for each in array.dims
+                if array.sizes[each] > 1
+            )
     except (OSError, KeyError):
         return False
+
+
+def _reach_beyond(labels: NDArray[Any], axis: xr.DataArray) -> bool:
+    """Whether some are the file's and others not. A longitude may have been given in another turn."""
+    if axis.dtype.kind != "f":
+        return False
+    is_known = np.isin(np.round(labels % 360, 6), np.round(axis.values % 360, 6))
+    return bool(is_known.any() and not is_known.all())
+
+
+def _is_spliced_along(
+    dimension: Hashable, array: xr.DataArray, written: xr.DataArray, differs: Callable[[Any, Any], bool]
+) -> bool:
+    verdicts: set[bool] = set()
+    length = max(1, _VALUES_AT_ONCE * array.sizes[dimension] // max(1, array.size))
+    for first in range(0, array.sizes[dimension], length):
+        own, its = (each.variable[{dimension: slice(first, first + length)}].compute() for each in (array, written))
+        own = own.transpose(dimension, ...)
+        verdicts.update(map(differs, own.values, its.transpose(*own.dims).values))
+    return len(verdicts) > 1
+
+
+def _is_another_line(line: NDArray[Any], written: NDArray[Any]) -> bool:
+    """A row or column is short, so all but its zeros must differ, and in more than one cell."""
+    return bool(((line != written) & ~np.isnan(line)).sum() > 1 and not line[line == written].any())
 
 
 def _is_another_field(step: NDArray[Any], written: NDArray[Any]) -> bool:

@@ -30,7 +30,7 @@ from trixel.v1.ingest_pb2 import IngestRequest, Slab, SlabSourceProto
 from trixel.v1.model_pb2 import DatasetProto, HaloProto
 
 _OPTIONS = "variables halo_km halo_time force replace timeless swath latitude longitude time timeout".split()
-_OPTIONS += ["totals", "restart", "stamps"]
+_OPTIONS += ["totals", "restart", "stamps", "gaps"]
 _COORDINATES = ("latitude", "longitude", "time")
 _LENGTH = r"\d{1,9}[smhd]"
 _RESTART = re.compile(rf"never|falls|(?!0)({_LENGTH}|([1-9]\d? ?)?(month|year)s?)(\+{_LENGTH})?")
@@ -73,9 +73,8 @@ def _read_export(
     cells = _Cells(positions, export.schema(positions, names, known), export.facts, is_export=True)
     given = {key: value for key, value in options.items() if value is not None and key not in _COORDINATES}
     options = export.totals(names) | given | {"timeless": positions.time is None}
-    return cells, partial(
-        _create, cells, options, _answers({"constant": export.constants, "found": _FOUND_BY_READER}, options)
-    )
+    reading = {"constant": export.constants, "repeated": export.repeated, "found": _FOUND_BY_READER}
+    return cells, partial(_create, cells, options, _answers(reading, options))
 
 
 def _read(
@@ -86,12 +85,12 @@ def _read(
     named = {role: reading[role] for role in _COORDINATES if reading.get(role) in data.variables}
     positions = Positions(
         xr.decode_cf(data, decode_timedelta=False),
-        {**named, **options},
+        {**named, **options, "ignore": reading.get("ignore")},
         is_timeless=known.timing == "TIMELESS" if known else bool(options.get("timeless")),
         is_swath=bool(options.get("swath") or (known and known.reader_options.get("swath") == "true")),
     )
     if positions.stray_bounds:
-        raise conventions.Unusual(f"its bounds '{positions.stray_bounds}' do not enclose their cells")
+        raise conventions.Unusual(f"its bounds '{positions.stray_bounds}' are not two numbers that enclose each cell")
     names = _names(known, options, variables.names_in(positions))
     leap_days.settle(positions, names, known)
     if known and not known.HasField("is_noleap") and positions.schema.is_noleap:
@@ -113,6 +112,8 @@ def _read(
     for doubt in doubts if is_asked else ():
         raise conventions.Unusual(doubt)
     if known is None:
+        if options.get("gaps") != "real":
+            conventions.check_gaps(positions)
         conventions.check_repeats(positions, names)
         # Refused values must not leave an empty dataset behind.
         cells.check_ranges()
@@ -172,7 +173,7 @@ def _items(pairs: Mapping[str, str]) -> str:
 def _answers(reading: Mapping[str, str], options: Mapping[str, Any]) -> dict[str, str]:
     """A dataset's reading, with the options in its terms."""
     given = {option: "true" for option in ("timeless", "swath") if options.get(option)}
-    given |= {key: str(options[key]) for key in (*_COORDINATES, "stamps") if options.get(key)}
+    given |= {key: str(options[key]) for key in (*_COORDINATES, "stamps", "gaps") if options.get(key)}
     given["totals"] = _items({**pairs_of(reading.get("totals", "")), **_totals(options)})
     return {key: value for key, value in {**reading, **given}.items() if value}
 

@@ -65,7 +65,7 @@ def check_doubts(array: xr.DataArray, values: NDArray[Any]) -> None:
     values = values[np.isfinite(values)]
     reach = abs(_packing(array)[0]) / 2 if _holds_packed_integers(array) else 0
     flags = [abs(values - flag) <= max(reach, abs(flag) * _FLOAT32.eps) for flag in _flags(array)]
-    if (is_flag := np.any(flags, axis=0)).any() and not is_flag.all():
+    if (is_flag := np.any(flags, axis=0)).any() and not (is_flag.all() and _numbers_classes(array)):
         raise unfit(
             f"'{array.name}' has flag_values, such as {values[is_flag][0]:g}, among its measurements. If those cells"
             " are missing, mask them with where(); if not, remove that attribute"
@@ -76,6 +76,12 @@ def check_doubts(array: xr.DataArray, values: NDArray[Any]) -> None:
                 f"some cells of '{array.name}' unpack to its missing_value, {mark:g}. If they are missing, mask them"
                 " with where(); if not, remove that from its encoding"
             )
+
+
+def _numbers_classes(array: xr.DataArray) -> bool:
+    """Flags that count up from 0 or 1 may be all that it has, whatever its units. Others may fill a cloudy day."""
+    flags = np.unique(_numbers(array.attrs.get("flag_values")))
+    return len(flags) > 1 and flags[0] in (0, 1) and bool((np.diff(flags) == 1).all())
 
 
 def _flags(array: xr.DataArray) -> NDArray[np.float64]:

@@ -43,8 +43,9 @@ def metadata_of(positions: Positions, names: Iterable[str]) -> DatasetMetadataPr
             metadata.variables.add(name=f"{COORDINATE}{each}", attributes=[index])
     if positions.schema.HasField("curvilinear"):
         latitudes, longitudes = (each.reshape(positions.rows_and_columns) for each in positions.per_cell.values())
-        metadata.box.CopyFrom(_box(latitudes, longitudes))
-        metadata.spacing_millimetres = _spacing(latitudes, longitudes)
+        is_placed = positions.is_placed.reshape(positions.rows_and_columns)
+        metadata.box.CopyFrom(_box(latitudes[is_placed], longitudes[is_placed]))
+        metadata.spacing_millimetres = _spacing(latitudes, longitudes, is_placed)
     return metadata
 
 
@@ -91,9 +92,9 @@ def _box(latitudes: Integers, longitudes: Integers) -> EdgesProto:
     )
 
 
-def _spacing(latitudes: Integers, longitudes: Integers) -> int:
+def _spacing(latitudes: Integers, longitudes: Integers, is_placed: NDArray[np.bool_]) -> int:
     """The median distance along rows, to two digits."""
     north, east = np.radians(latitudes / MICRO), np.radians(longitudes / MICRO)
     points = np.stack([np.cos(north) * np.cos(east), np.cos(north) * np.sin(east), np.sin(north)])
-    chords = np.linalg.norm(np.diff(points), axis=0)
+    chords = np.linalg.norm(np.diff(points), axis=0)[is_placed[:, 1:] & is_placed[:, :-1]]
     return int(float(f"{np.median(chords) * _EARTH_RADIUS_MILLIMETRES:.2g}")) if chords.size else 0

@@ -21,6 +21,7 @@ Integers: TypeAlias = NDArray[np.int64]
 
 _DROPPED = -(2**31)
 _NO_TIME = -(2**63)
+_JULIAN_DAY_OF_1970 = 2_440_588
 DURATION_UNITS = re.compile(r"(millisecond|second|sec|minute|hour|day)s?|ms|s|h")
 _OWN_CALENDARS = {"360_day": "DAY_360", "all_leap": "ALL_LEAP"}
 
@@ -44,6 +45,7 @@ class Positions:
         if absent := self.names - data.variables.keys():
             raise unfit(f"it has no variable '{absent.pop()}'")
         self.data = data
+        self._ignored = str(options.get("ignore")).split(",")
         self.schema = DatasetProto(timing="TIMELESS" if is_timeless else "INSTANTS", calendar="STANDARD")
         self.schema.is_noleap = False
         self.space = tuple(dict.fromkeys(data[self.latitude].dims + data[self.longitude].dims))
@@ -70,6 +72,11 @@ class Positions:
         lengths = [self.data.sizes[name] for name in self.space]
         return (math.prod(lengths[:-1]), lengths[-1]) if len(lengths) > 1 else (math.prod(lengths), 1)
 
+    @property
+    def is_placed(self) -> NDArray[np.bool_]:
+        """For each cell of a swath or a curvilinear grid. The others are dropped."""
+        return np.asarray(self.per_cell["latitudes"] != _DROPPED)
+
     def keep_steps(self, is_kept: NDArray[np.bool_]) -> None:
         """The others' cells count as dropped."""
         self.cells_left_out += int((~is_kept).sum()) * math.prod(self.rows_and_columns)
@@ -95,8 +102,8 @@ class Positions:
                 return
         self.per_cell = self._cell_positions(np.True_)
         pairs = np.stack([self.per_cell["latitudes"], self.per_cell["longitudes"]], axis=-1).astype(">i4")
-        if (pairs[..., 0] == _DROPPED).any():
-            raise unfit("some cells of its grid have no position")
+        if not self.is_placed.any():
+            raise unfit("no cell of its grid has a position")
         grid = self.schema.curvilinear
         grid.rows, grid.columns = self.rows_and_columns
         grid.positions_sha256 = hashlib.sha256(pairs.tobytes()).hexdigest()
@@ -114,12 +121,20 @@ class Positions:
         self.schema.rectilinear.column_bounds.extend(self._offsets(self.data[self.longitude]))
 
     def _offsets(self, axis: xr.DataArray) -> list[int]:
-        """Each centre's lower and upper bound, less itself. Bounds that do not enclose theirs are `stray_bounds`."""
-        name = axis.attrs.get("bounds", axis.encoding.get("bounds"))
-        if name not in self.data.variables or axis.dims[0] not in self.data[name].dims:
+        """Each centre's lower and upper bound, less itself. Bounds that cannot be read so are `stray_bounds`."""
+        name = bounds_name(axis)
+        if name not in self.data.variables or name in self._ignored:
             return []
-        bounds = self.data[name].transpose(*axis.dims, ...)
-        if bounds.shape != (axis.size, 2) or not (abs(np.diff(bounds.values)) > 0).any():
+        bounds = self.data[name]
+        # xarray repeats them along any dimension by which it joins files.
+        others = [each for each in bounds.dims if each not in axis.dims]
+        sides = [each for each in others if bounds.sizes[each] == 2 and each not in self.dimensions][-1:]
+        first = bounds.isel({each: 0 for each in others if each not in sides}, drop=True)
+        if not (sides and axis.dims[0] in bounds.dims and bounds.variable.broadcast_equals(first.variable)):
+            self.stray_bounds = str(name)
+            return []
+        bounds = first.transpose(*axis.dims, ...)
+        if not (abs(np.diff(bounds.values)) > 0).any():
             return []
         offsets = np.sort((_axis(bounds.fillna(0)) - _axis(axis)[:, None] + HALF_TURN) % TURN - HALF_TURN)
         lower, upper = offsets.T
@@ -136,7 +151,9 @@ class Positions:
         if time.dims:
             self._reorder(time.dims[0], np.argsort(_millis(time)))
         self.steps = _millis(self.data[self.time]).reshape(-1)
-        if (bounds := time.attrs.get("bounds", time.encoding.get("bounds"))) in self.data.variables:
+        if (bounds := bounds_name(time)) in self.data.variables:
+            if self.data[bounds].transpose(*time.dims, ..., missing_dims="ignore").shape != (*time.shape, 2):
+                raise unfit(f"its time bounds, '{bounds}', are not two dates for each step. Correct or remove them")
             self.names.add(bounds)
             self.schema.timing = "BOUNDED"
             self.bounds = np.sort(_millis(self.data[bounds].transpose(*time.dims, ...)))
@@ -177,6 +194,14 @@ def with_bare_positions_as_coordinates(data: xr.Dataset, options: Mapping[str, A
     return data
 
 
+def bounds_name(coordinate: xr.DataArray | xr.Variable) -> Any:
+    return coordinate.attrs.get("bounds", coordinate.encoding.get("bounds"))
+
+
+def has_latitudes(data: xr.Dataset) -> bool:
+    return bool(_candidates(data, "latitude", "lat", "north"))
+
+
 def _position(data: xr.Dataset, role: str, short_name: str, direction: str) -> Hashable:
     return _only(data, _candidates(data, role, short_name, direction), role)
 
@@ -206,7 +231,7 @@ def _time(data: xr.Dataset) -> Hashable:
 
 
 def _only(data: xr.Dataset, candidates: list[Hashable], role: str) -> Hashable:
-    bounds = {each.attrs.get("bounds", each.encoding.get("bounds")) for each in data.variables.values()}
+    bounds = {bounds_name(each) for each in data.variables.values()}
     if len(names := [name for name in candidates if name not in bounds]) != 1:
         raise unfit(f"it has {' and '.join(map(repr, names)) or 'nothing'} for its {role}s. Name one with {role}=")
     return names[0]
@@ -230,7 +255,15 @@ def _millis(dates: xr.DataArray) -> Integers:
     if own == "julian" and ((values.min().year, values.min().month) < (1900, 3) or values.max().year > 2099):
         raise unfit("Julian dates are taken only from March 1900 to 2099")
     calendar = own if own in _OWN_CALENDARS else times.STANDARD
-    return np.array([times.period_of(date, calendar)[0] for date in values.flat], np.int64).reshape(values.shape)
+    # But the standard calendar's own are Julian until its reform, and keep their instants.
+    is_mixed = own == "standard"
+    millis = [_instant_of(date) if is_mixed else times.period_of(date, calendar)[0] for date in values.flat]
+    return np.array(millis, np.int64).reshape(values.shape)
+
+
+def _instant_of(date: cftime.datetime) -> int:
+    seconds = 3600 * date.hour + 60 * date.minute + date.second
+    return int((date.toordinal() - _JULIAN_DAY_OF_1970) * times.DAY + 1000 * seconds + round(date.microsecond / 1000))
 
 
 def _axis(axis: xr.DataArray) -> Integers:

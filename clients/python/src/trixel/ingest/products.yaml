@@ -51,7 +51,9 @@
     # Times, which are compared with the time coordinate.
     time, date, year, month, day, interval, utc,
     # Text that happens to be a number.
-    name, title, description, note*]
+    name, title, description, note*,
+    # Of Trixel's own results.
+    ^snapshot$, ^job$]
   arrays: [crs, spatial ref, projection, proj, orbit*, rev, granule, scan, file, version, edition, expver, id, idx, index,
     year, month, day, date, datesec, doy, dayofyear, week, season, nobs, n, num, number of, count, serial, lb*, tiled, tifftag, qc, quality, status, flag*]
   absent: ["*time*", "* time", "* * time", "time *", height above ground, mean sea, t, date, step, lat, latitude, lon, longitude, x, "y", height*, surface, number, expver, crs, spatial ref,

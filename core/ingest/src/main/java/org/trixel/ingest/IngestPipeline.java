@@ -201,6 +201,11 @@ public final class IngestPipeline implements AutoCloseable {
         return sources.list(cutter.units(), 0, sources.unitCount()).build();
     }
 
+    /** Of all its sources, in their order. */
+    public List<IngestUnit> ingestUnits() {
+        return cutter.units();
+    }
+
     /** The cells without a usable position or time. */
     public long dropped() {
         return cutter.dropped();

@@ -35,6 +35,9 @@ public record ExportNote(
     /** The global attribute with the constants of the dataset's reading, if it has any. */
     public static final String CONSTANTS = "trixel_constants";
 
+    /** Likewise, with the repeated cells that the reading drops. */
+    public static final String REPEATED = "trixel_repeated";
+
     private static final ObjectMapper JSON = new ObjectMapper()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);

@@ -61,6 +61,7 @@ record ExportReading(ArrayFile file, ExportNote note) {
                 .with(ReadingKey.ROUND_TIMES, "none")
                 .with(ReadingKey.MARKS, "data")
                 .with(ReadingKey.REPEATED, "none")
+                .with(ReadingKey.GAPS, "real")
                 .with(ReadingKey.IGNORE_LEVELS, "true")
                 .withFound(Reading.RULES, Reading.PRESENT_RULES);
         if (isTimeless && !reading.has(ReadingKey.TIME)) {
@@ -150,6 +151,10 @@ record ExportReading(ArrayFile file, ExportNote note) {
             draft.ask(
                     "it was exported from a dataset whose steps mean something other than the options say. Leave those"
                             + " out; or to read it anew, copy it with `nccopy -k netCDF-4`");
+        }
+        if (!given.has(ReadingKey.REPEATED)) {
+            // The export lacks those cells, but the producer's files have them.
+            draft.settle(ReadingKey.REPEATED, file.globalAttributes().text(ExportNote.REPEATED));
         }
         if (!running.isEmpty()) {
             draft.settle(ReadingKey.TOTALS, Maps.toMap(running, _ -> "running"));

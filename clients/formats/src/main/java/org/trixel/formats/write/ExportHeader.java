@@ -119,6 +119,8 @@ final class ExportHeader {
         attributes.put(ExportNote.ATTRIBUTE, note.toJson());
         attributes.compute(
                 ExportNote.CONSTANTS, (_, _) -> dataset.readerOptions().get("constant"));
+        attributes.compute(
+                ExportNote.REPEATED, (_, _) -> dataset.readerOptions().get("repeated"));
         attributes.put("Conventions", "CF-1.11");
         attributes.put("snapshot", snapshot.version());
         attributes.put("snapshot_id", snapshot.toString());

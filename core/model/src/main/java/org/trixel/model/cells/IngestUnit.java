@@ -37,6 +37,11 @@ public sealed interface IngestUnit {
             return time == bounds.end() && bounds.length() > 0;
         }
 
+        /** By more than bounds that were observed, or months, differ among the steps of one series. */
+        public boolean isMuchLongerThan(long millis) {
+            return bounds.length() > millis + millis / 2;
+        }
+
         /** Holds its time and its bounds. */
         public TimeRange span() {
             TimeRange instant = new TimeRange(time, time + 1);

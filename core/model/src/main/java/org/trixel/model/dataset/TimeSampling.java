@@ -2,7 +2,9 @@ package org.trixel.model.dataset;
 
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
+import org.trixel.model.time.Recurrence;
 
 /**
  * Whether a variable's values are instantaneous or stand for a period, as in CF's {@code cell_methods}. It keeps daily
@@ -22,6 +24,7 @@ public record TimeSampling(String method, String period) {
     public static final String RUNNING_TOTAL_IN_CF = "point (running total)";
 
     private static final String OVERLAPPING = "overlapping sums of ";
+    private static final Pattern PLAIN_PERIOD = Pattern.compile("[1-9]\\d{0,3}([smhd]| months?)");
     private static final Pattern OVERLAP = Pattern.compile(OVERLAPPING + "(\\d{1,7}[smhd])\\)?$");
 
     /** Says that each step has amounts of so long a time, which the next step's overlap, though no bounds show that. */
@@ -53,6 +56,14 @@ public record TimeSampling(String method, String period) {
     /** Whether jobs would add up the other's steps, if they were stored as this. */
     public boolean lacksOverlapOf(TimeSampling other) {
         return other.overlap().isPresent() && overlap().isEmpty() && !equals(RUNNING_TOTAL);
+    }
+
+    /** The length of the period, if it states one. A month counts as 30 days. */
+    public Optional<Long> periodMillis() {
+        return Optional.of(period)
+                .filter(PLAIN_PERIOD.asMatchPredicate())
+                .map(Recurrence::parse)
+                .map(length -> length.millis() + 30L * length.months() * Calendar.DAY_MILLIS);
     }
 
     /** Whether it is known to stand for a period. */

@@ -19,14 +19,14 @@ public record Cadence(long millis, String text) {
 
     /** @param steps ascending. A single step has no cadence. */
     public static Optional<Cadence> of(long[] steps, Calendar calendar) {
-        Builder cadence = new Builder(calendar);
+        Builder cadence = new Builder(calendar, false);
         LongStream.of(steps).forEachOrdered(cadence::add);
         return cadence.build();
     }
 
-    /** Whether at least one step seems to be missing between two neighbours. */
-    public boolean isGap(long step, long next) {
-        return next - step > millis + millis / 2;
+    /** Whether at least one step seems to be missing between two neighbours that lie so far apart. */
+    public boolean isGap(long interval) {
+        return interval > millis + millis / 2;
     }
 
     /** Takes ascending steps, and keeps only how often each interval occurs. */
@@ -34,6 +34,7 @@ public record Cadence(long millis, String text) {
         private static final long SHORTEST_MONTH = 28 * Calendar.DAY_MILLIS;
 
         private final Calendar calendar;
+        private final boolean isNoleap;
         private final SortedMap<Long, Long> intervalCounts = new TreeMap<>();
 
         /** For each long interval, the months that it spanned when it first occurred. */
@@ -43,8 +44,15 @@ public record Cadence(long millis, String text) {
         private long steps;
         private long previous;
 
-        public Builder(Calendar calendar) {
+        /** @param isNoleap whether a 29 February adds nothing to an interval */
+        public Builder(Calendar calendar, boolean isNoleap) {
             this.calendar = calendar;
+            this.isNoleap = isNoleap;
+        }
+
+        public long between(long step, long next) {
+            // Only an interval of over a day can span that one.
+            return isNoleap && next - step > Calendar.DAY_MILLIS ? NoleapTime.between(step, next) : next - step;
         }
 
         public void add(long step) {
@@ -52,9 +60,10 @@ public record Cadence(long millis, String text) {
                 days.accept(calendar.dateOf(step).day());
             }
             if (steps++ > 0) {
-                intervalCounts.merge(step - previous, 1L, Long::sum);
-                if (step - previous >= SHORTEST_MONTH) {
-                    monthsOfInterval.putIfAbsent(step - previous, monthOf(step) - monthOf(previous));
+                long interval = between(previous, step);
+                intervalCounts.merge(interval, 1L, Long::sum);
+                if (interval >= SHORTEST_MONTH) {
+                    monthsOfInterval.putIfAbsent(interval, monthOf(step) - monthOf(previous));
                 }
             }
             previous = step;
@@ -63,7 +72,7 @@ public record Cadence(long millis, String text) {
         /** How many of the intervals are gaps. */
         public long gapCount(Cadence cadence) {
             return intervalCounts.entrySet().stream()
-                    .filter(interval -> cadence.isGap(0, interval.getKey()))
+                    .filter(interval -> cadence.isGap(interval.getKey()))
                     .mapToLong(Map.Entry::getValue)
                     .sum();
         }

@@ -130,6 +130,24 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
                     "steps of another kind (" + found.sampling().describe() + ")",
                     "its own (" + wanted.sampling().describe() + ")");
         }
+        if (found.sampling().period().isEmpty()) {
+            wanted.sampling().periodMillis().ifPresent(period -> checkNoLonger(period, wanted));
+        }
+    }
+
+    /** A shorter step may be all that was observed of its period, but a longer one is of another product. */
+    private void checkNoLonger(long period, Variable wanted) {
+        for (IngestUnit unit : source.units()) {
+            if (unit instanceof IngestUnit.Step step
+                    && step.isMuchLongerThan(period)
+                    && !new Accumulation(period)
+                            .admits(step.bounds(), dataset.schema().calendar())) {
+                throw mismatch(
+                        "gives '" + wanted.name() + "'",
+                        "a step over " + Accumulation.describe(step.bounds().length()),
+                        "steps over " + wanted.sampling().period());
+            }
+        }
     }
 
     private void compareUnexplained(Variable wanted, Variable found) {

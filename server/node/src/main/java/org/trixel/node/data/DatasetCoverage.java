@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -174,7 +175,7 @@ final class DatasetCoverage {
 
     private DatasetDescription survey(Dataset dataset, long snapshot) {
         Schema schema = dataset.schema();
-        Cadence.Builder intervals = new Cadence.Builder(schema.calendar());
+        Cadence.Builder intervals = new Cadence.Builder(schema.calendar(), schema.isNoleap());
         Predicate<StoredBatch.Unit> onStep = step -> {
             if (hasSteps(schema)) {
                 intervals.add(step.key());
@@ -194,7 +195,7 @@ final class DatasetCoverage {
         intervals.build().ifPresent(cadence -> {
             coverage.setTimeStep(cadence.text()).setGapCount(intervals.gapCount(cadence));
             if (coverage.getGapCount() > 0) {
-                listGaps(coverage, cadence, dataset, snapshot);
+                listGaps(coverage, (step, next) -> cadence.isGap(intervals.between(step, next)), dataset, snapshot);
             }
         });
         return found.build();
@@ -261,10 +262,11 @@ final class DatasetCoverage {
         return step.asStep().filter(IngestUnit.Step::isStampedAtEnd).isPresent();
     }
 
-    private void listGaps(CoverageProto.Builder coverage, Cadence cadence, Dataset dataset, long snapshot) {
+    private void listGaps(
+            CoverageProto.Builder coverage, BiPredicate<Long, Long> isGap, Dataset dataset, long snapshot) {
         LongSummaryStatistics passed = new LongSummaryStatistics();
         Predicate<StoredBatch.Unit> onStep = step -> {
-            if (passed.getCount() > 0 && cadence.isGap(passed.getMax(), step.key())) {
+            if (passed.getCount() > 0 && isGap.test(passed.getMax(), step.key())) {
                 coverage.addGapsBuilder().setAfter(passed.getMax()).setBefore(step.key());
             }
             passed.accept(step.key());

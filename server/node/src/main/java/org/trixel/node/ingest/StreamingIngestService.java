@@ -259,6 +259,7 @@ final class StreamingIngestService {
             calls.stages().ended("cells");
             pipeline.finish();
             calls.stages().ended("copies");
+            NestedStepCheck.run(catalog, dataset, pipeline.ingestUnits(), calls.maxWait());
             Optional<NamesakeCheck> namesakes = start.getReplace()
                     ? Optional.empty()
                     : Optional.of(new NamesakeCheck(

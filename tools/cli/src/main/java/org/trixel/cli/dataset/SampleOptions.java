@@ -31,9 +31,13 @@ final class SampleOptions {
 
     @Option(
             names = "--repeated",
-            paramLabel = "none",
-            description = "Keep the cells that repeat others' positions and values.")
+            paramLabel = "none|CELLS",
+            description =
+                    "Keep the cells that repeat others' positions and values; or drop those that a question names.")
     Optional<String> repeated = Optional.empty();
+
+    @Option(names = "--gaps", paramLabel = "real", description = "The gaps between all the cells' bounds are meant.")
+    Optional<String> gaps = Optional.empty();
 
     @Option(
             names = "--restart",
@@ -56,6 +60,7 @@ final class SampleOptions {
         }
         positions.ifPresent(value -> options.put("positions", value));
         restart.ifPresent(value -> options.put("restart", value));
+        gaps.ifPresent(value -> options.put("gaps", value));
         repeated.ifPresent(value -> options.put("repeated", value));
         return Reading.of(options).over(file.map(ReadingFile::read).orElse(Reading.EMPTY));
     }

@@ -69,7 +69,7 @@ public final class CfFile {
             UnaryOperator<Schema> declared)
             throws IOException {
         this.cache = cache;
-        ArrayFile file = GdalRasters.restate(opened);
+        ArrayFile file = ClippedBoxes.restate(GdalRasters.restate(opened), cache);
         ArrayAttributes global = file.globalAttributes();
         ShippedReading shipped = ShippedReading.of(file.attributesSeenFrom(ArrayDirectory.groupOfAll(file.arrays())));
         boolean isSample = dataset.isEmpty();
@@ -147,6 +147,7 @@ public final class CfFile {
                         directory,
                         draft,
                         dataset.filter(Schema::isOfEarlierReader).isEmpty(),
+                        isSample,
                         cache),
                 cache);
         Function<Reading, LayerReaders> valuesBy = reading ->

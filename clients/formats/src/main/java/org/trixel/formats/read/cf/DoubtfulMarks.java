@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
@@ -101,7 +102,7 @@ final class DoubtfulMarks {
     /** From the bands so far. No producer marks missing cells with a number that lies among the others. */
     Optional<String> doubt() {
         boolean hasMark = Arrays.stream(marks).anyMatch(mark -> mark == least || mark == greatest);
-        if (!(hasMark || (hasFlag && hasMeasurement))) {
+        if (!(hasMark || (hasFlag && (hasMeasurement || !numberClasses())))) {
             return Optional.empty();
         }
         return Optional.of(
@@ -110,7 +111,15 @@ final class DoubtfulMarks {
                                 Reading.asItem(variable.name()),
                                 hasMark
                                         ? "unpack to its missing_value, which CF compares only with the packed numbers"
-                                        : "hold its flag_values, and others hold measurements"));
+                                        : "hold its flag_values, though it is a quantity"));
+    }
+
+    /** Flags that count up from 0 or 1 may be all that it has, whatever its units. Others may fill a cloudy day's file. */
+    private boolean numberClasses() {
+        double[] sorted = Arrays.stream(flags).distinct().sorted().toArray();
+        return sorted.length > 1
+                && (sorted[0] == 0 || sorted[0] == 1)
+                && IntStream.range(0, sorted.length).allMatch(index -> sorted[index] == sorted[0] + index);
     }
 
     private DoubleStream flagsOfQuantity() {

@@ -50,8 +50,14 @@ record EndStamps(
         }
         Optional<FileArray> statistic =
                 variables.stream().filter(this::isStatistic).findFirst();
-        if (asks && statistic.isPresent() && !draft.settled().has(ReadingKey.STAMPS)) {
-            unlinkedBounds().or(this::signOfEnds).ifPresent(sign -> ask(statistic.get(), sign));
+        if (asks && !draft.settled().has(ReadingKey.STAMPS)) {
+            if (comeFromEndStamps()) {
+                ask(
+                        statistic.orElse(variables.getFirst()),
+                        "its times come from a dataset in which each ends its period");
+            } else if (statistic.isPresent()) {
+                unlinkedBounds().or(this::signOfEnds).ifPresent(sign -> ask(statistic.get(), sign));
+            }
         }
         return fileUnits;
     }
@@ -106,6 +112,15 @@ record EndStamps(
                         .or(() -> InformalMethods.of(variable.attributes()))
                         .filter(method -> !method.equalsIgnoreCase("point"))
                         .isPresent();
+    }
+
+    private boolean comeFromEndStamps() {
+        return frame.time().stream()
+                .anyMatch(time -> time.arrays()
+                        .getFirst()
+                        .attributes()
+                        .text(SpaceBounds.NOTE)
+                        .endsWith("ending at the stamps"));
     }
 
     /** Tools lose the attribute that links a time to its bounds, and keep the bounds. */

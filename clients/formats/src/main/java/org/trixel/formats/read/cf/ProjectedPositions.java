@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
@@ -47,9 +48,10 @@ final class ProjectedPositions {
                 || marked.stream().noneMatch(array -> array.attributes().has("grid_mapping"))) {
             return marked;
         }
-        var projected = new ProjectedPositions(marked, cache);
+        List<FileArray> named = new ProjectedPositions(marked, cache).withGeographicAxesNamed(marked);
+        var projected = new ProjectedPositions(named, cache);
         var all = new ArrayList<FileArray>();
-        for (FileArray array : marked) {
+        for (FileArray array : named) {
             try {
                 all.add(projected.withPositions(array));
             } catch (UnreadableFile e) {
@@ -79,10 +81,45 @@ final class ProjectedPositions {
                 .with("standard_name", described.contains("lat") ? "grid_latitude" : "grid_longitude"));
     }
 
+    /** rioxarray leaves a raster's longitudes and latitudes as a bare x and y. */
+    private List<FileArray> withGeographicAxesNamed(List<FileArray> arrays) throws IOException {
+        var roles = new HashMap<String, CoordinateRole>();
+        for (FileArray variable : positions.isEmpty() ? arrays : List.<FileArray>of()) {
+            Optional<FileArray> x = axis(variable, "x", "");
+            Optional<FileArray> y = axis(variable, "y", "");
+            if (mappingOf(variable)
+                            .filter(mapping -> new GridMapping(mapping.attributes()).isGeographic())
+                            .isPresent()
+                    && x.isPresent()
+                    && y.isPresent()
+                    && mayBeDegrees(axisOf(x.get()), 360)
+                    && mayBeDegrees(axisOf(y.get()), 90)
+                    && !(axisOf(x.get()).isBareIndex() && axisOf(y.get()).isBareIndex())) {
+                roles.put(x.get().path(), CoordinateRole.LONGITUDE);
+                roles.put(y.get().path(), CoordinateRole.LATITUDE);
+            }
+        }
+        return arrays.stream()
+                .map(array -> roles.containsKey(array.path())
+                        ? array.with(array.attributes()
+                                .with("standard_name", roles.get(array.path()).toString()))
+                        : array)
+                .toList();
+    }
+
+    private static boolean mayBeDegrees(GridMapping.Axis axis, int limit) {
+        return axis.units().matches("(?i)(deg(rees?)?)?")
+                && DoubleStream.of(axis.values()).allMatch(value -> Math.abs(value) <= limit);
+    }
+
+    /** The attribute's long form is "mapping: x y". */
+    private Optional<FileArray> mappingOf(FileArray variable) {
+        return directory.seenFrom(
+                variable, variable.attributes().text("grid_mapping").split(":", -1)[0]);
+    }
+
     private FileArray withPositions(FileArray variable) throws IOException {
-        // The attribute's long form is "mapping: x y".
-        String name = variable.attributes().text("grid_mapping").split(":", -1)[0];
-        Optional<FileArray> mapping = directory.seenFrom(variable, name);
+        Optional<FileArray> mapping = mappingOf(variable);
         Optional<FileArray> x = axis(variable, "x", "grid_longitude");
         Optional<FileArray> y = axis(variable, "y", "grid_latitude");
         if (mapping.isPresent() && new GridMapping(mapping.get().attributes()).isGeographic()) {

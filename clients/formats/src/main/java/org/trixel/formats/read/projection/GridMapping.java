@@ -2,9 +2,12 @@ package org.trixel.formats.read.projection;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.locationtech.proj4j.ProjCoordinate;
 import org.locationtech.proj4j.datum.Ellipsoid;
@@ -45,6 +48,17 @@ public final class GridMapping {
     private static final Pattern FEET = Pattern.compile("(?i).*(foot|feet).*|(us.?)?ft|0\\.3048\\d* ?m.*");
     private static final Pattern GEOGRAPHIC_WKT = Pattern.compile("(?s)(?!.*PROJCR?S).*GEO[GD]CR?S");
 
+    /** In a projected system's WKT, the last unit is its axes'. */
+    private static final Pattern LAST_UNIT = Pattern.compile("(?s).*UNIT\\[\\s*\"([^\"]*)\"");
+
+    private static final List<String> DEFINITIONS = List.of(
+            "epsg_code", "EPSG_code", "epsg", "proj4", "proj4text", "proj4string", "proj4_params", "proj_params");
+    private static final Pattern WGS_84 =
+            Pattern.compile("(?i)EPSG:4326|\\+proj=(longlat|latlong) \\+(datum|ellps)=WGS84.*");
+
+    /** No map reaches so many kilometres from its origin. */
+    private static final double MAX_FALSE_ORIGIN_KM = 50_000;
+
     private final ArrayAttributes attributes;
     private final String name;
 
@@ -52,7 +66,18 @@ public final class GridMapping {
         this.attributes = attributes;
         name = attributes.has("grid_mapping_name")
                 ? attributes.text("grid_mapping_name")
-                : nameImpliedBy(DatumShift.wktOf(attributes));
+                : nameImpliedBy(definitionIn(attributes));
+    }
+
+    /** For PROJ: the WKT, or else an EPSG code or a PROJ string. Empty if it has none. */
+    private static String definitionIn(ArrayAttributes attributes) {
+        return Stream.concat(
+                        Stream.of(DatumShift.wktOf(attributes)),
+                        DEFINITIONS.stream()
+                                .map(key -> attributes.text(key).strip().replaceFirst("^(\\d+)(\\.0)?$", "EPSG:$1")))
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     /** Only of mappings whose axes are in degrees, and so could pass for true positions. */
@@ -60,7 +85,7 @@ public final class GridMapping {
         if (ROTATION_IN_WKT.matcher(wkt).find()) {
             return ROTATED_POLE;
         }
-        return GEOGRAPHIC_WKT.matcher(wkt).lookingAt() ? "latitude_longitude" : "";
+        return GEOGRAPHIC_WKT.matcher(wkt).lookingAt() || WGS_84.matcher(wkt).matches() ? "latitude_longitude" : "";
     }
 
     public boolean isRotated() {
@@ -72,12 +97,37 @@ public final class GridMapping {
     }
 
     /** An axis as the file has it. */
-    public record Axis(double[] values, String units) {}
+    public record Axis(double[] values, String units) {
+        /** Whether it may only number its lines. */
+        public boolean isBareIndex() {
+            return units.isEmpty()
+                    && values.length > 0
+                    && (values[0] == 0 || values[0] == 1)
+                    && IntStream.range(0, values.length).allMatch(index -> values[index] == values[0] + index);
+        }
+    }
 
     /** @param shift that which the positions may still need */
     public record Placement(GridRows rows, Optional<DatumShift> shift) {}
 
     public Placement place(Axis x, Axis y) throws IOException {
+        return placeInUnits(withUnits(x), withUnits(y));
+    }
+
+    /** rioxarray leaves a raster's axes bare, in the units that its WKT states. */
+    private Axis withUnits(Axis axis) {
+        String wkt = DatumShift.wktOf(attributes);
+        Matcher unit = LAST_UNIT.matcher(wkt);
+        return axis.units().isEmpty()
+                        && !axis.isBareIndex()
+                        && !isRotated()
+                        && PROJECTED_WKT.matcher(wkt).find()
+                        && unit.lookingAt()
+                ? new Axis(axis.values(), unit.group(1))
+                : axis;
+    }
+
+    private Placement placeInUnits(Axis x, Axis y) throws IOException {
         if (!Stream.of(x, y).allMatch(axis -> axis.values().length > 0)) {
             throw unsupported("has an empty axis");
         }
@@ -85,8 +135,11 @@ public final class GridMapping {
         try {
             rows = new JavaRows(projection(), convert(x, "false_easting"), convert(y, "false_northing"));
         } catch (UnreadableFile beyondJava) {
-            String wkt = DatumShift.wktOf(attributes);
-            if (PROJECTED_WKT.matcher(wkt).find() && !isRotated() && !isGeographic() && !name.equals(GEOSTATIONARY)) {
+            String wkt = definitionIn(attributes);
+            boolean isWkt = !DatumShift.wktOf(attributes).isEmpty();
+            // A code or a PROJ string counts only for a mapping that CF's attributes do not define.
+            boolean isDefined = isWkt ? PROJECTED_WKT.matcher(wkt).find() : !wkt.isEmpty() && name.isEmpty();
+            if (isDefined && !isRotated() && !isGeographic() && !name.equals(GEOSTATIONARY)) {
                 boolean areInFeet =
                         FEET.matcher(x.units()).matches() && x.units().equals(y.units());
                 var byWkt = areInFeet
@@ -130,8 +183,8 @@ public final class GridMapping {
                 .formatted(
                         projection,
                         centralMeridian(),
-                        falseOrigin(x, "false_easting"),
-                        falseOrigin(y, "false_northing"),
+                        falseOrigin(x, "false_easting") * (isKilometres(x.units()) ? METRES_IN_KM : 1),
+                        falseOrigin(y, "false_northing") * (isKilometres(y.units()) ? METRES_IN_KM : 1),
                         majorAxis(),
                         minorAxis()));
     }
@@ -185,16 +238,21 @@ public final class GridMapping {
                 .toArray();
     }
 
+    /** In the axis's units, as CF gives it. GDAL gives it in metres, and writes a WKT too, which then decides. */
     private double falseOrigin(Axis axis, String attribute) {
-        // CF gives the false origin in the axis's units, but GDAL gives it in metres.
-        if (optional(attribute) != 0 && !isMetres(axis.units())) {
+        double origin = optional(attribute);
+        if (origin == 0 || isMetres(axis.units())) {
+            return origin;
+        }
+        if (!isKilometres(axis.units()) || !DatumShift.wktOf(attributes).isEmpty()) {
             throw unsupported("has a false origin, but axes that are not in metres");
         }
-        return optional(attribute);
+        double farthest = Math.max(Math.abs(optional("false_easting")), Math.abs(optional("false_northing")));
+        return farthest < MAX_FALSE_ORIGIN_KM ? origin : origin / METRES_IN_KM;
     }
 
     private double divisor(String units) {
-        boolean isKilometres = units.matches("km|kilomet(er|re)s?");
+        boolean isKilometres = isKilometres(units);
         if (name.equals(ROTATED_POLE) || isGeographic()) {
             if (units.isEmpty() || units.startsWith("deg")) {
                 return 1;
@@ -381,6 +439,10 @@ public final class GridMapping {
                 .filter(Double::isFinite)
                 .findFirst()
                 .orElseThrow(() -> unsupported("has no " + attribute));
+    }
+
+    private static boolean isKilometres(String units) {
+        return units.matches("(?i)km|kilomet(er|re)s?");
     }
 
     private static boolean isMetres(String units) {

@@ -14,6 +14,10 @@ public enum ReadingKey {
     LONGITUDE(Kind.TEXT, "The array that holds the cells' longitudes."),
     POSITIONS(Kind.CHOICE, "Whether positions that run along time are a grid's or a swath's.", "fixed", "moving"),
     REPEATED(Kind.TEXT, "The cells that repeat others, as in 'row 0,column 361,others'; or 'none'."),
+    GAPS(
+            Kind.CHOICE,
+            "That the gaps between all the cells' bounds are meant. If they are not, list the bounds under 'ignore'.",
+            "real"),
     TIME(Kind.TEXT, "The array of times; a reference and its offsets; the fields of a date; or 'attributes'."),
     TIME_IN_NAME(Kind.TEXT, "The pattern by which each file's name gives its time, such as %Y%m%d."),
     TIMELESS(Kind.CHOICE, "Whether the cells hold at every time.", "true", "false"),
