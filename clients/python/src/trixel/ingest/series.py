@@ -121,7 +121,7 @@ def _usual(units: str) -> str:
 def _period(positions: Positions, method: str) -> str:
     if positions.time is None or positions.schema.HasField("swath") or method in ("point", RUNNING_TOTAL):
         return ""
-    lengths = np.diff(positions.bounds).ravel()
+    lengths = np.diff(times.in_noleap_calendar(positions.bounds) if positions.schema.is_noleap else positions.bounds)
     lengths = lengths[(lengths > 0) & bool(method) & (not method.endswith("sum"))]
     said = [str(positions.data.attrs.get(key)).lower() for key in ("frequency", "temporal_range")]
     found = [
