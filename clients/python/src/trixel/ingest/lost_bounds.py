@@ -89,6 +89,7 @@ def _with_time_bounds(
         if len(places) and (places >= 0).all() and (known or _is_run(places, len(steps))):
             _add_methods(data, time.dims, source, note)
             time.encoding = {"units": "milliseconds since 1970-01-01", "dtype": np.dtype(np.int64)}
+            time.encoding["calendar"] = getattr(time.values.flat[0], "calendar", times.STANDARD)
             return _with_bounds(data, name, dates_of(_bounds_of_steps(catalog, source, stamps), source.shape))
     if note.ends_at_stamps:
         raise unfit(
@@ -120,7 +121,8 @@ def _add_methods(data: xr.Dataset, steps: tuple[Hashable, ...], source: Descript
 
 def _bounds_of_steps(catalog: Catalog, source: Description, stamps: Integers) -> Integers:
     """A result by step has them, though its region holds hardly a cell."""
-    span = int(stamps.min()), int(stamps.max()) + 1
+    # A job takes an end stamp as earlier, by up to a leap day.
+    span = int(stamps.min()) - times.DAY - 1, int(stamps.max()) + 1
     job = {
         "from": source.name,
         "time": [times.iso(edge, source.shape.calendar) for edge in span],

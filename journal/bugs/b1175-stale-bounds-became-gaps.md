@@ -1,0 +1,13 @@
+# B1175: stale bounds became gaps, unseen
+
+**Found by** an independent check.
+
+**How it showed.** After `interp`, 6,400 of 10,000 cells found a partner, and after `coarsen` 2,500.
+
+**Cause.** xarray keeps the width of the bounds, and the readers believed any gap.
+
+**Fix.** A sample of four or more lines with a gap between all of them is asked about, and `--gaps real` keeps them. The reading says of any axis that it has gaps.
+
+One case is not asked about: gaps along one axis alone, which whole lines would fill. That is what thinning gives, and CF's bounds are then true. `coarsen` along one axis gives the same numbers, and only the printed reading tells of it.
+
+**Test.** `test_bounds_that_are_left_over_from_a_finer_grid_are_asked_about`, in `python/test_what_files_name.py`.
