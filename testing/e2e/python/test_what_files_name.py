@@ -194,7 +194,7 @@ def test_a_copy_through_python_keeps_its_time_bounds(store, monkeypatch, how, st
     stepped(store, stamps, slice(1, None) if stamps == "end" else slice(-1))
     store.ingest(copy := f"{stamps}_{how}", COPIES[how](store, stamps), create=True)
     xr.testing.assert_equal(by_step(store, copy, "w" if how == "bare" else "v"), by_step(store, stamps))
-    assert store.ingest(copy, COPIES[how](store, stamps).isel(time=[0]))["replaced"] == 1
+    assert store.ingest(copy, COPIES[how](store, stamps).isel(time=[0]), replace=True)["replaced"] == 1
 
 
 def test_end_stamps_whose_bounds_cannot_be_had_are_asked_about(ingest, store):
