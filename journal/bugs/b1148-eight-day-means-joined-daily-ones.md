@@ -11,8 +11,9 @@
 - `SchemaCheck` refuses a step that is over 1.5 times as long as the dataset's period. A part is never longer than the whole.
 - `NestedStepCheck` refuses a mean whose bounds hold a much shorter step, or lie within a much longer one, among the ingest's steps and the stored ones. That needs no list.
 
-Recording every length as a period was rejected again: one file of nine days may be a mission's first month. So a shorter step that overlaps no other is still taken.
+Both readers also take any number of days for the period if several steps of a file share it. One step proves nothing, since nine days may be a mission's first month.
+So after a sample of one eight-day step, daily means of other days are still taken: `known/test_readers_doubts.py`.
 The second check reads the node's replica, so two ingests that run at once do not see each other, and neither do two parts of a bulk ingest.
-It costs one walk over the batches in the ingest's span of time, and only for means and composites.
+It costs one walk over the batches in the ingest's span of time, and only for means and composites. That was not timed.
 
 **Test.** `test_means_of_unlike_periods_are_kept_apart` and `test_unlike_periods_do_not_share_one_ingest`, in `python/test_what_files_name.py`.

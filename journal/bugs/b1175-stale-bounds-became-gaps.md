@@ -8,6 +8,6 @@
 
 **Fix.** A sample of four or more lines with a gap between all of them is asked about, and `--gaps real` keeps them. The reading says of any axis that it has gaps.
 
-One case is not asked about: gaps along one axis alone, which whole lines would fill. That is what thinning gives, and CF's bounds are then true. `coarsen` along one axis gives the same numbers, and only the printed reading tells of it.
+One case is not asked about: gaps along one axis alone, which whole lines would fill. That is what thinning gives, and CF's bounds are then true. `coarsen` along one axis gives the same numbers, and only the printed reading tells of it: `known/test_readers_doubts.py`.
 
 **Test.** `test_bounds_that_are_left_over_from_a_finer_grid_are_asked_about`, in `python/test_what_files_name.py`.

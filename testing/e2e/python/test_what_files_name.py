@@ -91,6 +91,9 @@ def test_means_of_unlike_periods_are_kept_apart(ingest):
     ingest(means(0, 1, 16), "daily")
     with pytest.raises(tx.Refused, match="a step over 8d"):
         ingest(means(100, 8), "daily")
+    ingest(means(0, 8, 2), "eights")
+    with pytest.raises(tx.Refused, match="mean over 1d"):
+        ingest(means(100, 1), "eights")
     for key, first, then in ("long", means(0, 8), means(3, 1)), ("short", means(8, 8), means(0, 31)):
         ingest(first, key)
         with pytest.raises(tx.Refused, match="would count twice"):
@@ -100,7 +103,7 @@ def test_means_of_unlike_periods_are_kept_apart(ingest):
 
 
 def test_unlike_periods_do_not_share_one_ingest(store, tmp_path, quick_command):
-    files = [save(each, tmp_path / f"{number}.nc") for number, each in enumerate([means(0, 8, 2), means(0, 1, 16)])]
+    files = [save(each, tmp_path / f"{number}.nc") for number, each in enumerate([means(0, 8), means(0, 1, 16)])]
     with pytest.raises(tx.Refused, match="would count twice"):
         store.ingest("side_by_side", files, create=True)
 

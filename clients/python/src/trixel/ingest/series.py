@@ -130,4 +130,7 @@ def _period(positions: Positions, method: str) -> str:
         if lengths.size and low <= lengths.min() <= lengths.max() <= high
     ]
     found += [name for text in said for name, (_, _, names) in _PERIODS.items() if re.fullmatch(names, text)]
+    # Several steps of one length cannot all be parts of longer periods.
+    if lengths.size > 1 and not np.ptp(lengths) and int(lengths[0]) in range(0, 28 * times.DAY, times.DAY):
+        found.append(f"{lengths[0] // times.DAY}d")
     return next(iter(found), "")

@@ -24,6 +24,10 @@ import org.trixel.model.time.TimeRange;
  */
 final class SamplingFinder {
     private static final String POINT = "point";
+
+    /** Longer steps may be months. */
+    private static final long MAX_SHARED_MILLIS = 27 * DAY_MILLIS;
+
     private static final Set<String> STATISTICS =
             Set.of("mean", "sum", "maximum", "minimum", "median", "mode", "range", "variance", "standard_deviation");
 
@@ -37,7 +41,7 @@ final class SamplingFinder {
             "maximum_absolute_value",
             "minimum_absolute_value");
 
-    /** Other lengths prove nothing: eight days may be a product's period, or all that was observed of a month. */
+    /** Another length of one step proves nothing: eight days may be a product's period, or all that was observed of a month. */
     private enum UsualPeriod {
         HALF_HOUR(HOUR_MILLIS / 2, "30min"),
         HOUR(HOUR_MILLIS, "1hr|hour|hourly"),
@@ -61,6 +65,9 @@ final class SamplingFinder {
     private final Optional<UsualPeriod> ofBounds;
     private final Optional<UsualPeriod> stated;
 
+    /** Empty, or the whole days that each of several steps lasts, which cannot all be parts of longer periods. */
+    private final String sharedDays;
+
     /** @param fileUnits a grid's */
     SamplingFinder(ArrayAttributes global, CoordinateFrame frame, FileIngestUnits fileUnits, Calendar calendar) {
         this.frame = frame;
@@ -73,6 +80,9 @@ final class SamplingFinder {
         ofBounds = Stream.of(UsualPeriod.values())
                 .filter(period -> !bounds.isEmpty() && allLast(period, bounds, calendar))
                 .findFirst();
+        long first = bounds.isEmpty() ? 0 : bounds.getFirst().length();
+        boolean isShared = bounds.size() > 1 && bounds.stream().allMatch(step -> step.length() == first);
+        sharedDays = isShared && first % DAY_MILLIS == 0 && first <= MAX_SHARED_MILLIS ? first / DAY_MILLIS + "d" : "";
         stated = Stream.of("frequency", "temporal_range")
                 .map(name -> global.text(name).toLowerCase(Locale.ROOT))
                 .flatMap(text -> Stream.of(UsualPeriod.values()).filter(period -> text.matches(period.spellings)))
@@ -99,9 +109,10 @@ final class SamplingFinder {
         // Bounds alone may only say when a value holds; a period in the attributes is that of a composite.
         boolean isOverBounds = !statistics.isEmpty() || frame.time().isEmpty();
         // A sum's bounds are held to the dataset's accumulation instead. They beat a frequency that a tool left stale.
-        String period = describe(ofBounds.filter(_ -> isOverBounds && !Accumulations.isSum(variable, frame))
-                .or(() -> stated));
-        return new TimeSampling(String.join(" then ", statistics), period);
+        boolean hasPeriodOfBounds = isOverBounds && !Accumulations.isSum(variable, frame);
+        String period = describe(ofBounds.filter(_ -> hasPeriodOfBounds).or(() -> stated));
+        return new TimeSampling(
+                String.join(" then ", statistics), period.isEmpty() && hasPeriodOfBounds ? sharedDays : period);
     }
 
     private TimeSampling ofUnusual(FileArray variable, List<String> methods) {
