@@ -69,6 +69,13 @@ def test_bounds_that_are_left_over_from_a_finer_grid_are_asked_about(ingest, par
     assert partners(ingest.name) < 10
 
 
+@pytest.mark.parametrize(("stride", "history"), [(2, "ncks -d lat,,,2 -d lon,,,2 in.nc"), (100, "")])
+def test_a_grid_that_was_plainly_thinned_keeps_its_gaps_unasked(ingest, store, stride, history):
+    lines = np.arange(4) * stride / 4
+    ingest(field(lines, lines, {"lat": 0.125, "lon": 0.125}).assign_attrs(history=history))
+    assert store.cells(ingest.name).lat.trixel_bounds.endswith("with gaps")
+
+
 def test_data_that_has_only_flags_is_asked_about(ingest):
     def snow(hour, values, flags=(211, 239, 250)):
         return grid(np.uint8(values).reshape(1, 2, 2), [hour], units="percent", flag_values=np.uint8(flags))

@@ -23,6 +23,8 @@ _CHOICES = {"packing": "usual", "round_times": "none", "leap_seconds": "ignored"
 _CHOICES |= {"repeated": "none"}
 _STEPS_COMPARED = 8
 _MIN_LINES_RESAMPLED = 4
+_MAX_LINES_COARSENED = 50
+_STRIDE_OF_NCO = re.compile(r"-d ?\w+,[^ ,]*,[^ ,]*,\d")
 _DEGREES = r"(decimal[ _])?(deg(rees?)?|°)?[ _]?({0}|{0[0]})?|1|none"
 # Attributes are compared by their letters alone.
 _OTHER_NAMES = re.compile(r"units?|valid(range|min|max)|unsigned|signedness|calendar(type)?|monthlengths")
@@ -112,8 +114,10 @@ def check_gaps(positions: Positions) -> None:
         (lower, upper), steps = np.reshape(offsets, (-1, 2)).T, np.diff(centres) % TURN
         if len(lower) >= _MIN_LINES_RESAMPLED and (steps + lower[1:] - upper[:-1] > MAX_ROUNDING).all():
             gapped.append(steps / (upper - lower)[1:])
-    # One axis may have been thinned, if whole lines would fill its gaps.
-    if len(gapped) == 2 or any((abs(lines - lines.round()) > 0.1).any() for lines in gapped):
+    may_be_coarsened = len(gapped) == 2 and all(lines[0] <= _MAX_LINES_COARSENED for lines in gapped)
+    may_be_coarsened = may_be_coarsened and not _STRIDE_OF_NCO.search(str(positions.data.attrs.get("history")))
+    # An axis may have been thinned, if whole lines would fill its gaps.
+    if may_be_coarsened or any((abs(lines - lines.round()) > 0.1).any() for lines in gapped):
         raise Unusual("its bounds leave a gap between all its cells, and gaps='real' does not say that they are meant")
 
 

@@ -148,6 +148,7 @@ public final class CfFile {
                         draft,
                         dataset.filter(Schema::isOfEarlierReader).isEmpty(),
                         isSample,
+                        global.text("history"),
                         cache),
                 cache);
         Function<Reading, LayerReaders> valuesBy = reading ->

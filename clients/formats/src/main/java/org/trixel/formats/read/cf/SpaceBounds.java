@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -26,13 +27,26 @@ import org.trixel.model.dataset.RectilinearGrid;
  * repeated along other dimensions, as xarray leaves them when it joins files.
  *
  * @param asks whether bounds that cannot be read, or do not hold their centres, are a doubt; otherwise they are passed over
+ * @param history the file's attribute
  */
-record SpaceBounds(ArrayDirectory directory, ReadingDraft draft, boolean asks, boolean isSample, ChunkCache cache) {
+record SpaceBounds(
+        ArrayDirectory directory,
+        ReadingDraft draft,
+        boolean asks,
+        boolean isSample,
+        String history,
+        ChunkCache cache) {
     /** By this attribute the Python client says where the bounds are that it left out of a coordinate. */
     static final String NOTE = "trixel_bounds";
 
     /** Fewer lines with gaps between them all are bands, and no grid that was resampled. */
     private static final int MIN_LINES_RESAMPLED = 4;
+
+    /** Blocks of more lines than this are hardly ever averaged. */
+    private static final int MAX_LINES_COARSENED = 50;
+
+    /** As NCO records that it took every nth line. */
+    private static final Pattern STRIDE = Pattern.compile("-d ?\\w+,[^ ,]*,[^ ,]*,\\d");
 
     private record Axis(FileArray array, int[] centres, AxisBounds bounds) {
         /** For each line but the first, how far it begins beyond the one before. */
@@ -60,6 +74,10 @@ record SpaceBounds(ArrayDirectory directory, ReadingDraft draft, boolean asks, b
             });
         }
 
+        boolean mayBeCoarsened() {
+            return stepTo(1) <= (long) MAX_LINES_COARSENED * (bounds.offsets()[1] - bounds.offsets()[0]);
+        }
+
         private int stepTo(int line) {
             return Microdegrees.eastward(centres[line - 1], centres[line]);
         }
@@ -82,8 +100,11 @@ record SpaceBounds(ArrayDirectory directory, ReadingDraft draft, boolean asks, b
     /** xarray's {@code interp} and {@code coarsen} keep the width of the bounds, and so leave a gap between all cells. */
     private void settleGaps(List<Axis> axes) {
         List<Axis> gapped = axes.stream().filter(Axis::hasGapsThroughout).toList();
+        boolean mayBeCoarsened = gapped.size() == axes.size()
+                && gapped.stream().allMatch(Axis::mayBeCoarsened)
+                && !STRIDE.matcher(history).find();
         if (!draft.settled().has(ReadingKey.GAPS)
-                && (gapped.size() == axes.size() || !gapped.stream().allMatch(Axis::mayBeThinned))) {
+                && (mayBeCoarsened || !gapped.stream().allMatch(Axis::mayBeThinned))) {
             draft.ask(
                     ("by %s, a gap lies between all its cells, as when bounds are left over from a finer grid. To let"
                                     + " cells end midway between their centres, give `--ignore %1$s`; if the gaps are"
