@@ -135,11 +135,12 @@ public record SchemaCheck(Dataset dataset, CellSource source) {
         }
     }
 
-    /** A shorter step may be all that was observed of its period, but a longer one is of another product. */
+    /** A shorter step may be all that was observed of its period, but a longer one is of another product, or a mean since a forecast's start. */
     private void checkNoLonger(long period, Variable wanted) {
         for (IngestUnit unit : source.units()) {
             if (unit instanceof IngestUnit.Step step
                     && step.isMuchLongerThan(period)
+                    && !step.isStampedAtEnd()
                     && !new Accumulation(period)
                             .admits(step.bounds(), dataset.schema().calendar())) {
                 throw mismatch(

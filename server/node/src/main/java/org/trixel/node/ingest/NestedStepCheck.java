@@ -95,6 +95,7 @@ final class NestedStepCheck {
                 }
                 if (outer.bounds().contains(inner.bounds())
                         && outer.isMuchLongerThan(inner.bounds().length())
+                        && !areSinceOneStart(outer, inner)
                         && (stamps.contains(outer.time()) || stamps.contains(inner.time()))) {
                     return Optional.of(refusalOf(outer.bounds(), inner.bounds()));
                 }
@@ -102,6 +103,11 @@ final class NestedStepCheck {
             TrixelException.throwIfInterrupted();
         }
         return Optional.empty();
+    }
+
+    /** A forecast's means over 0-6 h and 0-12 h are one series. */
+    private static boolean areSinceOneStart(Step one, Step other) {
+        return one.bounds().start() == other.bounds().start() && one.isStampedAtEnd() && other.isStampedAtEnd();
     }
 
     private void forEachStored(Consumer<Step> action) {
