@@ -19,7 +19,7 @@ import org.trixel.protocol.v1.IngestManifest;
 
 /**
  * Refuses a unit that would replace one with which it may share only its time or name: one whose file described itself
- * otherwise, a step of quite another length, or a granule of other times. Some products give all their files one base name, and tell them
+ * otherwise, a step of another series, or a granule of other times. Some products give all their files one base name, and tell them
  * apart by folder.
  *
  * <p>It reads this node's replica of the catalog, which may be behind. That loses nothing: a commit that would replace
@@ -29,7 +29,7 @@ record NamesakeCheck(
         Catalog catalog,
         Dataset dataset,
         Granules granules,
-        Supplier<Stream<IngestUnit.Step>> boundedSteps,
+        Supplier<Stream<List<IngestUnit.Step>>> boundedSteps,
         Supplier<Stream<IngestManifest>> manifests) {
     interface Granules {
         /** Gives each granule's name, and the span of its cells' times if it has any. */
@@ -59,29 +59,10 @@ record NamesakeCheck(
                         .get()
                         .flatMap(manifest -> descriptions.refusalOf(manifest).stream())
                         .findFirst())
-                .or(this::refusalOfSteps);
-    }
-
-    /** Months differ a little, but a month is no new edition of its first day. */
-    private Optional<TrixelException> refusalOfSteps() {
-        Function<Long, Optional<TimeRange>> storedTimes = catalog.ingests().timesOfSteps(dataset.id());
-        return boundedSteps
-                .get()
-                .flatMap(step -> storedTimes
-                        .apply(step.time())
-                        .filter(stored -> stored.length() > 2 * step.span().length()
-                                || step.span().length() > 2 * stored.length())
-                        .map(stored -> new TrixelException(
-                                ErrorCode.SCHEMA_MISMATCH,
-                                "Dataset '%s' already has the step %s, with %s, and the new one has %s."
-                                        + " Nothing was ingested. Give steps of another length a dataset of their own. To"
-                                        + " discard what is stored, add --replace.",
-                                dataset.name(),
-                                dataset.schema().calendar().format(step.time()),
-                                describe(stored),
-                                describe(step.span())))
-                        .stream())
-                .findFirst();
+                .or(() -> boundedSteps
+                        .get()
+                        .flatMap(part -> new StepLengthCheck(catalog, dataset, part).refusal().stream())
+                        .findFirst());
     }
 
     private TrixelException refusalOf(Namesake namesake) {
