@@ -17,6 +17,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Backups of the catalog, and undoing a drop](decisions/backups.md)
 - [Cutting short periods into bands first](decisions/bands-first.md)
 - [Maps of each cell, in bands of whole patches](decisions/bands-of-patches.md)
+- [How bounds survive a trip through Python](decisions/bounds-through-python.md)
 - [The catalog: Ratis for the order, a replica of our own for the state](decisions/catalog.md)
 - [Cells on demand: holders pick, and the coordinator sends a dense slab](decisions/cells-on-demand.md)
 - [Are the tests that changed since 2bea3ba5 as strict?](decisions/changed-tests-since-2bea3ba5.md)
@@ -50,6 +51,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Every fast path of release 0.4.0, and its conditions](decisions/fast-paths.md)
 - [A corrected reading does not join the former one](decisions/former-readings.md)
 - [Empty disks that found again, and a node with nobody to ask](decisions/founding.md)
+- [Gates for requests, and for earlier readers](decisions/gates-of-requests.md)
 - [Six gateways at each other site](decisions/gateways.md)
 - [From a scan's totals to a client's values](decisions/groups-and-packing.md)
 - [Limits on halos, and cancelling a widening](decisions/halo-limits.md)
@@ -91,6 +93,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A timeless dataset from many files](decisions/mosaics.md)
 - [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
+- [When a reader may drop something](decisions/no-drop-on-a-guess.md)
 - [A timer for small jobs, and no tally on their path](decisions/no-tally-on-the-path.md)
 - [Which old programs may run beside this release](decisions/old-programs.md)
 - [One verdict for each file of a load](decisions/one-verdict-for-each-file.md)
@@ -125,6 +128,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [The row engine](decisions/row-engine.md)
 - [One loop for a run of steps](decisions/run-loops.md)
 - [Scanning a run of steps at a time](decisions/run-scan.md)
+- [How a step remembers its forecast run](decisions/runs-in-descriptions.md)
 - [Saving a result as a dataset](decisions/saved-results.md)
 - [Making the grid scan faster](decisions/scan-speed.md)
 - [Warming the scanners](decisions/scanner-warm-up.md)
@@ -158,6 +162,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [When a file's cells were observed](decisions/times-of-observation.md)
 - [Counting a job's bytes once](decisions/traffic-ledger.md)
 - [Transposing an ingest through a scratch file](decisions/transposing.md)
+- [What a node may believe of its disks](decisions/trusting-disks.md)
 - [Users and rights live in the catalog, and the log checks every write](decisions/users-in-the-catalog.md)
 - [Loading the Vector API](decisions/vector-module.md)
 - [Verifying what a loader sends](decisions/verifying-loaders.md)
@@ -236,27 +241,79 @@ How each bug showed, what caused it, and how it was fixed.
 - [B9. A busy leader that could send but not hear went on leading](bugs/b09-deaf-leader.md)
 - [B10: a passing read error erased intact pieces](bugs/b10-read-errors-erased-pieces.md)
 - [B102: positions in unknown units were taken for degrees north and east](bugs/b102-unknown-units-of-positions.md)
+- [B1020: the manual's cold backup had no cells, and restoring it erased them](bugs/b1020-cold-backup-without-disks.md)
+- [B1021: a cut-off node delivered nothing after one disk was away](bugs/b1021-lost-disk-stops-delivery.md)
+- [B1022: a node with no working disk was ready, and full](bugs/b1022-node-without-disks-is-ready.md)
+- [B1023: full disks for pieces refused stages](bugs/b1023-full-disks-refuse-stages.md)
+- [B1024: a read-only disk was not read](bugs/b1024-read-only-disk.md)
+- [B1025: the advice for another federation's pieces went round for ever](bugs/b1025-advice-for-foreign-pieces.md)
 - [B103: HDF5 text of a named type was passed over](bugs/b103-text-of-named-types.md)
 - [B104: more GRIB2 fields of one name replaced each other](bugs/b104-grib-namesakes.md)
 - [B105: the outer rows of a fine Gaussian grid were misplaced](bugs/b105-gaussian-latitudes.md)
 - [B106: a variable was given another's lead time, time or positions](bugs/b106-coordinates-of-another-variable.md)
 - [B107: running totals were taken if their bounds were on the lead times](bugs/b107-bounds-on-lead-times.md)
 - [B108: a late `compaction` or `splitting` setting undid a newer one](bugs/b108-late-settings.md)
+- [B1081: a `noleap` February mean landed on 29 February](bugs/b1081-noleap-mean-on-29-february.md)
 - [B109: a node that missed an upgrade numbered versions in its own way after a recovery](bugs/b109-recovery-at-an-older-node.md)
 - [B11: `status` overlooked a dead disk](bugs/b11-dead-disk-unnoticed.md)
+- [B1100: `dataset create` through an earlier node dropped the calendar and the bounds](bugs/b1100-create-at-an-earlier-node.md)
+- [B1102: a dataset that was created before `upgrade finalize` lost its labels](bugs/b1102-labels-cut-before-finalize.md)
+- [B1145: one flipped bit in `origin` kept a sound disk out](bugs/b1145-rotten-origin.md)
+- [B1146: a node without disks was never made up for](bugs/b1146-node-without-disks-not-made-up-for.md)
+- [B1147: an earlier client stored fill values in a finalized federation](bugs/b1147-earlier-readers-ingest.md)
+- [B1148: eight-day means joined daily ones](bugs/b1148-eight-day-means-joined-daily-ones.md)
 - [B115: `split` and `dataset alter` stayed at a node that was cut off](bugs/b115-split-and-alter-at-a-cut-off-site.md)
+- [B1150: the permit that `configure` left founded a second catalog](bugs/b1150-leftover-permit.md)
+- [B1151: overruled entries could come back behind a checkpoint](bugs/b1151-truncation-not-synced.md)
+- [B1152: a second process erased pieces on a node's disks](bugs/b1152-two-processes-on-one-disk.md)
+- [B1157: a sound voter was taken for an old copy](bugs/b1157-sound-voter-taken-for-old.md)
 - [B116: a command whose every try was reset after some seconds never ended](bugs/b116-slow-resets-never-timed-out.md)
 - [B117: `cluster start-node` waited 90 s for a node that could not catch up](bugs/b117-start-node-waited-in-vain.md)
+- [B1170: a step on 29 February was dropped though it had values](bugs/b1170-steps-with-values-dropped.md)
+- [B1171: a copy through Python had its means a period late](bugs/b1171-python-copy-a-period-late.md)
+- [B1172: of two gauges at one site, one was dropped if the sample was dry](bugs/b1172-twin-gauge-dropped.md)
+- [B1173: a file of only flags was stored as measurements](bugs/b1173-file-of-only-flags.md)
+- [B1174: bounds that were repeated along time were passed over](bugs/b1174-repeated-bounds-passed-over.md)
+- [B1175: stale bounds became gaps, unseen](bugs/b1175-stale-bounds-became-gaps.md)
+- [B1176: the two readers put dates before 1582 days apart](bugs/b1176-dates-before-1582.md)
+- [B1177: Python refused a grid in which a cell had no position](bugs/b1177-cells-without-a-position.md)
+- [B1178: projected grids with bare axes, or a false origin in km, were refused](bugs/b1178-bare-projected-axes.md)
+- [B1179: Trixel refused its own results](bugs/b1179-own-results-refused.md)
+- [B1180: each 29 February of `noleap` data was shown as a gap](bugs/b1180-leap-day-shown-as-gap.md)
 - [B12: a copy that could not be opened still counted](bugs/b12-unreadable-copy-counted.md)
+- [B1200: one federation's operator's token was sent to another's nodes](bugs/b1200-operator-token-to-another-federation.md)
 - [B122: a node could not write while the catalog was busy, and its drain never ended](bugs/b122-learner-lost-its-leader.md)
+- [B1220: a recovery adopted pieces that only the page cache had](bugs/b1220-pieces-only-in-the-page-cache.md)
 - [B123: a drain was called stuck on a whole federation](bugs/b123-drain-called-stuck.md)
+- [B1240: a join whose node never started could not be taken back](bugs/b1240-abandoned-join.md)
+- [B1242: callers with `create=True` refused each other](bugs/b1242-racing-creators.md)
+- [B1261: a daily save erased the days before it](bugs/b1261-daily-save-erases.md)
 - [B127: a granule whose name was garbled was said to be deleted](bugs/b127-garbled-argument.md)
 - [B13: a leader whose disk hung went on leading](bugs/b13-hung-leader-disk.md)
 - [B130: a node could not write while its source knew no leader, and the catalog was busy](bugs/b130-source-without-a-leader.md)
+- [B1301: a first save that failed over forgot a halo that had been confirmed](bugs/b1301-first-save-forgot-a-halo.md)
+- [B1320: a save wiped the periods that its driving stage left out](bugs/b1320-save-beyond-its-stage.md)
+- [B1321: the next month's export overwrote the first half of a granule](bugs/b1321-export-overwrote-half-a-granule.md)
+- [B1322: a swath's regional export replaced whole granules](bugs/b1322-regional-export-replaced-granules.md)
+- [B1323: a granule replaced its namesake of the day before](bugs/b1323-next-granule-shares-an-end.md)
+- [B1324: an export overwrote that of another dataset of the same name](bugs/b1324-export-of-a-namesake-overwritten.md)
+- [B1325: a month replaced its first day](bugs/b1325-month-replaced-its-first-day.md)
+- [B1326: a radar's bins were misplaced](bugs/b1326-radar-bins-misplaced.md)
+- [B1327: other forecast runs replaced stored ones unasked](bugs/b1327-noon-runs-replaced-midnight-runs.md)
+- [B1328: an ODIM map's `undetect` was missing though it unpacks to 0](bugs/b1328-undetect-of-a-map.md)
+- [B1329: HDF4's unwritten integers were stored as values](bugs/b1329-unwritten-integers-of-hdf4.md)
 - [B133: a variable still got another's valid time, offsets or positions](bugs/b133-more-coordinates-of-others.md)
 - [B134: running totals passed beside a valid time, and sound dekads were refused](bugs/b134-more-bounds-on-lead-times.md)
+- [B1340: one node's file expired the versions of a running federation](bugs/b1340-one-file-sets-the-retention.md)
+- [B1341: `member drain SITE` took a node of another site](bugs/b1341-node-named-as-a-site.md)
 - [B135: GRIB2 in a model's calendar was dated as Gregorian](bugs/b135-grib-calendars.md)
 - [B136: positions of an odd name, absent or in `°W`, and unwritten text, were misread](bugs/b136-last-oddities-of-readers.md)
+- [B1360: steps of other bounds still replaced stored ones](bugs/b1360-step-of-another-series.md)
+- [B1361: a bulk ingest's commit did not check its steps' bounds](bugs/b1361-bulk-commit-and-steps.md)
+- [B1362: the next day's first record replaced the whole day before](bugs/b1362-first-record-replaced-a-day.md)
+- [B1363: an earlier client still created datasets in a finalized federation](bugs/b1363-earlier-client-created-datasets.md)
+- [B1364: a file with usual bounds was refused at a node of 0.3.0](bugs/b1364-usual-bounds-refused.md)
+- [B1365: parts of two granules got one file name](bugs/b1365-parts-with-one-name.md)
 - [B137: running totals without any bounds pass for sums over each step (open)](bugs/b137-sums-without-bounds.md)
 - [B138: after an upgrade, one node acknowledged a setting that the others refused](bugs/b138-count-of-settings-behind.md)
 - [B14: one hung disk stopped all ingests](bugs/b14-hung-disk-stops-ingests.md)
@@ -714,12 +771,16 @@ How each bug showed, what caused it, and how it was fixed.
 - [A busy piece index was taken for a failed one](bugs/busy-index-taken-for-failed.md)
 - [Four corners in which the catalog needed an operator](bugs/catalog-corners.md)
 - [A check of the redesigns](bugs/check-of-the-redesigns.md)
+- [The console hid long tiles, and drew a table of cells as a line](bugs/console-long-tiles-and-cells.md)
 - [The console's pointer on a skewed grid, and the cell at a pole](bugs/console-pointer-and-pole.md)
 - [A deaf site held up elections](bugs/deaf-voters.md)
 - [What used up a drain's two seconds](bugs/drain-timeout.md)
+- [A failed transfer of the lead stopped all writes](bugs/failed-transfer-stops-writes.md)
 - [The changes and fixes up to `517434b7`, with their bug numbers](bugs/fixes-by-number.md)
 - [Sound NetCDF-4 files that were called damaged](bugs/hdf5-attributes.md)
+- [K15: a restored first node that is resumed with an equally old folder](bugs/k15-no-fix-is-possible.md)
 - [K9: a failed first save left a dataset that answered with no cells](bugs/k9-failed-first-save.md)
+- [A late duplicate undid a change of seats](bugs/late-duplicate-undoes-seats.md)
 - [Leads on recovery that led to no fix](bugs/leads-on-recovery.md)
 - [An attempt to break long tiles](bugs/long-tiles-attempt.md)
 - [Marks, repeats and the edges of maps](bugs/marks-repeats-and-map-edges.md)
@@ -727,9 +788,11 @@ How each bug showed, what caused it, and how it was fixed.
 - [Old versions forgot the job that saved them](bugs/old-versions-forgot-their-saves.md)
 - [An attempt to get two answers from one full name](bugs/one-name-one-answer.md)
 - [An independent attempt on the stored readings](bugs/ordinary-files-attempt.md)
+- [Overruled seats of a notice stopped a voter from starting](bugs/overruled-seats-of-a-notice.md)
 - [A small ingest stream held more than it had reserved](bugs/padded-slabs-kept.md)
 - [A node was sent the same pages twice](bugs/pages-sent-twice.md)
 - [The reference failed when two threads parsed at once](bugs/parser-in-two-threads.md)
+- [Paths that were meant for a shell became folders](bugs/paths-meant-for-a-shell.md)
 - [A node that went mute](bugs/pinned-carriers.md)
 - [A replaced seat that still lagged](bugs/replaced-seats.md)
 - [S1: the link emulator ran out of memory](bugs/s1-emulator-out-of-memory.md)
