@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 import yaml
 
-from harness.files import write_swath
+from harness.files import Stored, write_swath
+from harness.known import load
 from harness.random_jobs import assert_telling, random_jobs
 from harness.world import World
 
@@ -67,3 +68,16 @@ def test_what_has_no_rows_is_refused(mirror, world):
     assert "is a grid" in mirror.refuses(job | {"from": "mosaic"})
     assert "one time" in mirror.refuses(job | {"group": EACH | {"time": "day"}})
     assert "stage cannot" in mirror.refuses({"with": {"rows": job}, "from": "rows", "compute": {"n": "count(1)"}})
+
+
+def test_a_table_with_levels_is_sized_by_its_cells(mirror, tmp_path):
+    scan, ray = np.mgrid[:20, :5]
+    profiles = {"dbz": Stored(np.ones((*scan.shape, 176), "f4"), {}, ("scan", "pixel", "bin"))}
+    times = np.arange(20) / 86400
+    granule = write_swath(
+        tmp_path / "ku.nc", scan * 0.03, scan * 0.02 + ray * 0.05, times, profiles, units="days since 2000-01-01"
+    )
+    load(mirror.cluster, "ku", granule, tiles=None)
+    job = {"from": "ku", "time": ["2000-01-01", "2000-01-02"], "for_each": {"bin": "0..175"}}
+    job |= {"group": EACH | {"by": {"bin": "each"}}, "compute": {"dbz": "max(ku.dbz)"}}
+    assert mirror.cluster.json("explain", mirror.write(job))["result_bytes"] == 100 * 176 * 8

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -47,3 +48,22 @@ def test_pieces_that_only_the_page_cache_has_do_not_replace_the_durable_ones(tmp
         cluster.start(name)
         cluster.call("run", job, "-o", tmp_path / "after.csv", timeout="20s").succeeded()
         assert only_number(tmp_path / "after.csv") == only_number(tmp_path / "before.csv")
+
+
+def test_a_dead_disk_that_calls_itself_read_only_has_failed(tmp_path):
+    with thin_disk(tmp_path / "volume") as disk, Cluster(tmp_path / "cluster", sites=1, nodes_per_site=1) as cluster:
+        (name,) = cluster.names()
+        config = cluster.folder / "config" / f"{name}.yaml"
+        cluster.stop(name)
+        config.write_text(f"{config.read_text()}\ndisks: [{disk.folder}, {tmp_path / 'spare'}]\n")
+        cluster.start(name)
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 2))
+
+        def state():
+            return cluster.json("status")["nodes"][0]["disks"][0]["state"]
+
+        disk.lose_device()
+        eventually(lambda: state() == "failed", "the disk has failed")
+        for _ in range(20):
+            time.sleep(1)
+            assert state() == "failed"

@@ -133,6 +133,14 @@ class ThinDisk:
         finally:
             (self.pool / "filler").unlink()
 
+    def lose_device(self) -> None:
+        """The device gives an error for every block, so ext4 aborts its journal and calls itself read-only."""
+        image = self.pool / "image"
+        device = subprocess.check_output(["losetup", "-n", "-O", "NAME", "-j", image], text=True).strip()
+        os.truncate(image, 0)
+        subprocess.run(["losetup", "--set-capacity", device], check=True)
+        subprocess.run(["dd", "if=/dev/zero", f"of={self.folder}/other", "count=1", "conv=fsync"], capture_output=True)
+
     def mount_again(self) -> None:
         """That empties the page cache, as a reboot does."""
         subprocess.run(["umount", self.folder], check=True)

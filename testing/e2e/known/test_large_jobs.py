@@ -80,16 +80,6 @@ def quality_flags(mirror):
     return job | {"compute": {"mean": "mean(pentads.v)"}}
 
 
-def table_with_levels(mirror):
-    scan, ray = np.mgrid[:1600, :50]
-    profiles = Stored(np.ones((*scan.shape, 176), "f4"), {}, ("scan", "pixel", "bin"))
-    variables = {"storm": Stored((scan % 100 == 0).astype("i1"), {}), "dbz": profiles}
-    lat, lon, times = scan * 0.03, scan * 0.02 + ray * 0.05, np.arange(1600) / 86400
-    load(mirror.cluster, "ku", write_swath(mirror.folder / "ku.nc", lat, lon, times, variables, units=DAYS), tiles=None)
-    job = {"from": "ku", "time": YEARS, "for_each": {"bin": "0..175"}, "where": "ku.storm == 1"}
-    return job | {"group": {"cells": "each", "by": {"bin": "each"}}, "compute": {"dbz": "max(ku.dbz)"}}
-
-
 def lost_cells_far_away(mirror):
     cluster, (scan, pixel) = mirror.cluster, np.mgrid[:40, :40] / 10
 
@@ -117,7 +107,6 @@ def lost_cells_far_away(mirror):
 @pytest.mark.parametrize(
     ("prepare", "nodes"),
     [
-        pytest.param(table_with_levels, 1, marks=known_bug("B1082")),
         pytest.param(lost_cells_far_away, 1, marks=known_bug("B1083")),
         pytest.param(running_values, 1, marks=known_bug("B1280")),
         pytest.param(rolling_mean_of_a_stage, 1, marks=known_bug("B1281")),

@@ -330,17 +330,14 @@ public final class Job {
         return grouping.groupsPerChunk();
     }
 
-    /** The size of the result's values. Only a sparse result is bounded by the driving cells. Saturates. */
-    public long resultBytes(long drivingCellsAtMost) {
-        long groups = grouping.isSparse()
-                ? Math.min(
-                        grouping.count(),
-                        LongMath.saturatedMultiply(
-                                drivingCellsAtMost,
-                                spaceGroups() instanceof SwathCells
-                                        ? grouping.by().count()
-                                        : 1))
-                : grouping.count();
+    /** The size of the result's values. Only a sparse result is bounded by the visits to driving cells. Saturates. */
+    public long resultBytes(long visitsAtMost) {
+        long filled = spaceGroups() instanceof SwathCells
+                ? LongMath.saturatedMultiply(
+                        Math.ceilDiv(visitsAtMost, formulas().loops().visits()),
+                        grouping.by().count())
+                : visitsAtMost;
+        long groups = grouping.isSparse() ? Math.min(grouping.count(), filled) : grouping.count();
         return LongMath.saturatedMultiply(
                 groups, (long) Double.BYTES * entries().size());
     }

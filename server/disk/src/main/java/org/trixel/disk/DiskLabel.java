@@ -22,7 +22,7 @@ import org.trixel.model.file.FileStatus;
  * another is in its place, every write fails by itself, whether or not anybody has noticed.
  */
 record DiskLabel(String node, String id) {
-    private static final String FILE = "label";
+    static final String FILE = "label";
     private static final String FOLDER = "segments-";
     private static final Pattern TEXT = Pattern.compile("trixel disk 1\nnode (.+)\nid ([0-9a-f-]{36})\n");
 

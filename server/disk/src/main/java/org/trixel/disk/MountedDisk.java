@@ -6,9 +6,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +145,7 @@ final class MountedDisk {
         return volume;
     }
 
-    /** Reads the label and syncs a small file, so that an idle disk is watched too. A full or read-only disk passes. */
+    /** Reads the label and syncs a small file, so that an idle disk is watched too. A full or read-only disk passes if it can be read. */
     void probe() throws IOException {
         if (!calls.call("read", 0, () -> DiskLabel.read(path)).equals(Optional.of(label))) {
             throw absent(path);
@@ -163,6 +165,7 @@ final class MountedDisk {
             } else if (!WriteRefusals.isForRoom(e) && (freeBytes >= FULL_BYTES || freeBytes == 0)) {
                 throw e;
             }
+            calls.run("read", PROBE_BYTES, this::readFromDevice);
         }
         if (volume.room().awaitsTrial()) {
             var _ = calls.call("sync", 1 << 20, volume.room()::hasRoom);
@@ -176,6 +179,16 @@ final class MountedDisk {
             hasProbeFile = true;
             file.write(ByteBuffer.allocate(PROBE_BYTES), 0);
             file.force(false);
+        }
+    }
+
+    /** A file system whose device has died may call itself read-only or full, and answers from its caches. */
+    private void readFromDevice() throws IOException {
+        for (Path file : List.of(path.resolve(DiskLabel.FILE), folder.resolve("probe"))) {
+            if (FileStatus.exists(file)) {
+                NativeFile.evict(file);
+                var _ = Files.readAllBytes(file);
+            }
         }
     }
 

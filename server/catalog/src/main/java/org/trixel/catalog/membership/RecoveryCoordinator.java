@@ -232,7 +232,8 @@ public final class RecoveryCoordinator {
                     .allMatch(leader -> leader.isEmpty() || fenceable.contains(leader))) {
                 return answers;
             }
-            if (tries == MAX_SURVEYS || takesWrites(health.stretch(PROBE_TIMEOUT))) {
+            // A write may have passed under the next leader, which can be fenced.
+            if (tries == MAX_SURVEYS || (takesWrites(health.stretch(PROBE_TIMEOUT)) && !survey.getDespiteLeader())) {
                 throw hasLeaderError();
             }
         }

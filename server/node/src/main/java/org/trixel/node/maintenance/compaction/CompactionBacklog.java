@@ -2,6 +2,7 @@ package org.trixel.node.maintenance.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -70,6 +71,7 @@ final class CompactionBacklog {
     private final CatalogView catalog;
     private final SequencedMap<Group, Arrivals> groups = new LinkedHashMap<>();
     private final Map<DatasetId, Long> newestBuckets = new HashMap<>();
+    private final Set<DatasetId> forgotten = new HashSet<>();
     private long serial;
 
     CompactionBacklog(CatalogView catalog) {
@@ -139,8 +141,16 @@ final class CompactionBacklog {
                 .anyMatch(ingest -> ingest.batches().iterator().next().version() > catalog.version());
     }
 
+    /** If one of them is restored, the list is built again. */
     private void forgetDropped() {
         Set<DatasetId> current = catalog.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
+        if (forgotten.removeAll(current)) {
+            groups.clear();
+            newestBuckets.clear();
+            serial = 0;
+        }
+        forgotten.addAll(Sets.difference(newestBuckets.keySet(), current));
+        forgotten.removeIf(dataset -> catalog.datasetById(dataset).isEmpty());
         newestBuckets.keySet().retainAll(current);
         groups.keySet().removeIf(group -> !current.contains(group.dataset()));
     }
