@@ -23,6 +23,7 @@ It costs one read of those steps whenever such a file is opened.
 | Keep a grid's cells if only zeros agree | If they are copies, later files count twice with no sign. So a grid is asked about. |
 | Lists need proof, and grids a value besides 0 | Chosen. |
 
-Proof in a list is two different values besides 0, or one of over four digits, with no pair that differs in anything. Two gauges that both report 0.2 mm stay.
+Proof in a list was at first two different values besides 0, or one of over four digits. That failed at once ([B1382](../bugs/b1382-flags-proved-a-copy.md)): two constant flags are two values, and 10 °C in kelvin has five digits.
+Now every layer must agree in four different values besides 0, with no pair that differs in anything. Less than that is asked about.
 A grid's cells that are missing throughout still go unasked: they have no value to lose, masked halos are ordinary, and a later file with values there is refused.
 So do three or more zeros at one position, which is how an ocean model writes the blocks of land that it leaves out.

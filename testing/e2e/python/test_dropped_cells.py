@@ -79,11 +79,11 @@ def entries(day, values, **labels):
     return xr.Dataset({"v": (("time", "n"), np.float32(values))}, places | labels | {"time": times})
 
 
-AGREEING = [[1.5, 1.5, 3, 4], [2.5, 2.5, 3, 4]]
+AGREEING = [[value, value, 3, 4] for value in (1.5, 2.5, 3.5, 4.5)]
 TWINS = {
     "dry": ([[0, 0, 3, 5]], {}),
     "missing": ([[np.nan, np.nan, 3, 5]], {}),
-    "chance": ([[0.2, 0.2, 3, 5]], {}),
+    "numbers": (AGREEING, {"n": [10381, 10384, 10385, 10400]}),
     "ids": (AGREEING, {"code": ("n", [7, 8, 9, 10], {"cf_role": "timeseries_id"})}),
     "names": (AGREEING, {"place": ("n", np.array(["a", "b", "c", "d"], object))}),
     "plants": (AGREEING, {"vegetation": ("n", [1, 2, 1, 1], {"long_name": "type of plant"})}),
@@ -98,7 +98,7 @@ def test_entries_of_a_list_that_share_a_position_all_stay(ingest, name):
     assert ingest(entries(9, [[1, 2, 3, 5]], **labels))["cells"] == 4
 
 
-@pytest.mark.parametrize("name", ["dry", "missing", "ids", "names"])
+@pytest.mark.parametrize("name", ["dry", "missing", "ids", "names", "numbers"])
 def test_such_entries_need_no_command(store, monkeypatch, name):
     monkeypatch.setenv("PATH", "")
     values, labels = TWINS[name]
@@ -107,7 +107,22 @@ def test_such_entries_need_no_command(store, monkeypatch, name):
 
 def test_a_proven_copy_in_a_list_counts_once(ingest):
     report = ingest(entries(1, AGREEING))
-    assert (report["cells"], report["dropped"]) == (6, 2)
+    assert (report["cells"], report["dropped"]) == (12, 4)
+
+
+CHANCE = {
+    "drizzle": entries(1, [[0.2, 0.2, 3, 5]]),
+    "kelvin": entries(1, [[283.15, 283.15, 280, 281]]),
+    "flags": entries(1, [[0, 0, 3, 5]]).pipe(lambda data: data.assign(good=data.v * 0 + 1, reports=data.v * 0 + 24)),
+    "sun": entries(1, AGREEING).pipe(lambda data: data.assign(rain=data.v * 0)),
+}
+
+
+@pytest.mark.parametrize("name", CHANCE)
+def test_entries_that_may_agree_by_chance_are_asked_about(ingest, name):
+    with pytest.raises(tx.Refused, match="could agree by chance"):
+        ingest(CHANCE[name])
+    assert ingest(CHANCE[name], repeated="none")["dropped"] == 0
 
 
 def test_a_grid_whose_shared_places_agree_only_in_zeros_is_asked_about(ingest):
@@ -117,5 +132,7 @@ def test_a_grid_whose_shared_places_agree_only_in_zeros_is_asked_about(ingest):
 
     with pytest.raises(tx.Refused, match="`--repeated 'others'`; if not, `--repeated none`"):
         ingest(sheet([[0.0, 0], [3, 5]]))
+    with pytest.raises(tx.Refused, match="could agree by chance"):
+        ingest(sheet([[0.0, 0], [3, 5]]).pipe(lambda data: data.assign(good=data.v * 0 + 1)))
     assert ingest(sheet([[0.0, 0], [3, 5]]), "all", repeated="none")["dropped"] == 0
     assert ingest(sheet([[0.0, 0], [3, 5]]), "copies", repeated="others")["dropped"] == 1

@@ -127,7 +127,7 @@ def check_repeats(positions: Positions, names: list[str]) -> None:
         return
     along = tuple(each for each in positions.space if positions.data.sizes[each] > 1)
     labels = [positions.data[name] for name, each in positions.data.variables.items() if each.dims == along]
-    if len(along) == 1 and any(is_named_as_ids(each) or each.dtype.kind in "OSU" for each in labels):
+    if len(along) == 1 and any(map(_names_entries, labels)):
         return
     places = (positions.per_cell["latitudes"].astype(np.int64) << 32) + positions.per_cell["longitudes"]
     _, place_of, counts = np.unique(places.ravel(), return_inverse=True, return_counts=True)
@@ -143,6 +143,13 @@ def check_repeats(positions: Positions, names: list[str]) -> None:
     is_trivial = len(positions.steps) <= _STEPS_COMPARED and not np.nan_to_num(cells[:, 1:]).any()
     if distinct < shared.size and not (len(along) == 1 and (is_trivial or distinct > np.unique(place_of[shared]).size)):
         raise Unusual("some of its cells only repeat others' positions and values")
+
+
+def _names_entries(labels: xr.DataArray) -> bool:
+    """An axis of integers does unless it only counts them."""
+    is_axis = labels.dims == (labels.name,) and labels.dtype.kind in "iu"
+    is_count = is_axis and labels.values[0] in (0, 1) and bool((np.diff(labels) == 1).all())
+    return is_named_as_ids(labels) or labels.dtype.kind in "OSU" or (is_axis and not is_count)
 
 
 def _traits(positions: Positions, names: list[str]) -> Iterator[str]:

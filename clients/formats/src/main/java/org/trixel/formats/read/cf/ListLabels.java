@@ -3,6 +3,8 @@ package org.trixel.formats.read.cf;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
@@ -24,17 +26,22 @@ record ListLabels(ArrayDirectory directory, CoordinateFrame frame, ChunkCache ca
     /** Whether any number but an entry's index differs between the two entries of some pair. */
     boolean tellApart(long[] entries, long[] others) throws IOException {
         for (FileArray array : arrays()) {
-            if (!array.isAxis()) {
-                ArrayPlane plane = ArrayPlane.oneColumn(along());
-                LayerValues labels = new PlaneReader(array, plane, cache).read(Map.of(), 0, plane.rows());
-                for (int pair = 0; pair < entries.length; pair++) {
-                    if (Double.compare(labels.value((int) entries[pair]), labels.value((int) others[pair])) != 0) {
-                        return true;
-                    }
-                }
+            ArrayPlane plane = ArrayPlane.oneColumn(along());
+            LayerValues labels = new PlaneReader(array, plane, cache).read(Map.of(), 0, plane.rows());
+            IntPredicate differs =
+                    pair -> Double.compare(labels.value((int) entries[pair]), labels.value((int) others[pair])) != 0;
+            if (!(array.isAxis() && isCount(labels))
+                    && IntStream.range(0, entries.length).anyMatch(differs)) {
+                return true;
             }
         }
         return false;
+    }
+
+    private static boolean isCount(LayerValues labels) {
+        return (labels.value(0) == 0 || labels.value(0) == 1)
+                && IntStream.range(0, labels.length())
+                        .allMatch(index -> labels.value(index) == labels.value(0) + index);
     }
 
     private List<ArrayDimension> along() {

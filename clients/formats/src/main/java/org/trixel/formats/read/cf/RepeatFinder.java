@@ -2,8 +2,9 @@ package org.trixel.formats.read.cf;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,10 +31,10 @@ final class RepeatFinder {
     /** Of a sample file, which may be a whole archive. An ingest compares every value. */
     private static final double MAX_VALUES_SAMPLED = 1 << 27;
 
-    /** So many different values do not agree by chance. Nor does one that has more digits than a gauge reports. */
-    private static final int TELLING_VALUES = 2;
+    /** So many different values of one layer, besides 0, do not agree by chance. A flag or a drizzle has fewer. */
+    private static final int TELLING_VALUES = 4;
 
-    private static final int MAX_ROUND_DIGITS = 4;
+    private static final Set<Double> ZERO = Set.of(0.0);
 
     /** An ocean model gives all the blocks of land that it leaves out one position. */
     private static final int MIN_CELLS_OF_PLACEHOLDER = 3;
@@ -47,13 +48,11 @@ final class RepeatFinder {
     private final long[] places;
     private final long[] fingerprints;
 
-    /** Of these cells, those that have any value, and those that have one besides 0. */
+    /** Of these cells, those that have any value. */
     private final BitSet valued = new BitSet();
 
-    private final BitSet telling = new BitSet();
-
-    /** A few of the values besides 0 of those that share a position. */
-    private final Set<Double> sharedValues = new HashSet<>();
+    /** For each layer, a few of the values that the later cells of shared positions have. */
+    private final List<Set<Double>> sharedValues = new ArrayList<>();
 
     private RepeatFinder(PositionReader positions, LayerReaders values) throws IOException {
         this.values = values;
@@ -100,7 +99,7 @@ final class RepeatFinder {
         RepeatedEdges edges = repeatedEdges();
         BitSet later = laterAmong(places, edges);
         BitSet going = laterAmong(fingerprints, edges);
-        if (labels.isList() && !(going.equals(later) && areProvenCopies(later, labels))) {
+        if (labels.isList() && (!going.equals(later) || agreeOnlyInZeros() || areToldApart(later, labels))) {
             return RepeatedCells.NONE;
         }
         int[] indices = later.stream().toArray();
@@ -111,10 +110,10 @@ final class RepeatFinder {
                         OtherRepeats.itemFor(cellsAt(later), staying).stream())
                 .toList();
         var found = new RepeatedCells(edges, cellsAt(going));
-        if (!labels.isList() && restsOnZeros(found, later)) {
+        if (labels.isList() ? !sharedValues.stream().allMatch(RepeatFinder::tell) : restsOnZeros(found, later)) {
             draft.ask(
-                    ("some of its cells have the positions and values of others, but those values are 0, which does not"
-                                    + " show that they are copies. If they are, give `--repeated '%s'`; if not, `--repeated none`")
+                    ("some of its cells have the positions and values of others, but those values could agree by"
+                                    + " chance. If they are copies, give `--repeated '%s'`; if not, `--repeated none`")
                             .formatted(String.join(",", items)),
                     ReadingKey.REPEATED,
                     Reading.OPEN);
@@ -124,33 +123,34 @@ final class RepeatFinder {
         return found;
     }
 
-    /** For a list, in which every later cell of a position has the values of the first. */
-    private boolean areProvenCopies(BitSet later, ListLabels labels) throws IOException {
+    private boolean areToldApart(BitSet later, ListLabels labels) throws IOException {
         var firsts = new HashMap<Long, Long>();
         IntStream.range(0, cells.length).forEach(index -> firsts.putIfAbsent(places[index], cells[index]));
         long[] originals = later.stream()
                 .mapToLong(index -> requireNonNull(firsts.get(places[index])))
                 .toArray();
-        return (sharedValues.size() >= TELLING_VALUES || sharedValues.stream().anyMatch(RepeatFinder::hasManyDigits))
-                && !labels.tellApart(cellsAt(later), originals);
+        return labels.tellApart(cellsAt(later), originals);
     }
 
-    private static boolean hasManyDigits(double value) {
-        return Float.isFinite((float) value)
-                && new BigDecimal(Float.toString((float) value))
-                                .stripTrailingZeros()
-                                .precision()
-                        > MAX_ROUND_DIGITS;
+    private boolean agreeOnlyInZeros() {
+        return sharedValues.stream().allMatch(ZERO::containsAll);
     }
 
-    /** For a grid: whether cells that have only zeros would go, though no cell shows by other values that it is a copy. */
+    private static boolean tell(Set<Double> values) {
+        return Sets.difference(values, ZERO).size() >= TELLING_VALUES;
+    }
+
+    /** For a grid: whether a layer agrees only in zeros, and no other shows that the cells are copies. */
     private boolean restsOnZeros(RepeatedCells found, BitSet later) {
         int[] going = valued.stream()
                 .filter(index -> found.hold(cells[index], columns))
                 .toArray();
         boolean arePlaceholders = going.length >= MIN_CELLS_OF_PLACEHOLDER
                 && IntStream.of(going).allMatch(index -> later.get(index) && places[index] == places[going[0]]);
-        return going.length > 0 && !arePlaceholders && IntStream.of(going).noneMatch(telling::get);
+        return going.length > 0
+                && !arePlaceholders
+                && sharedValues.contains(ZERO)
+                && sharedValues.stream().noneMatch(RepeatFinder::tell);
     }
 
     private RepeatedCells check(RepeatedEdges edges, Optional<String> others) throws IOException {
@@ -209,6 +209,7 @@ final class RepeatFinder {
 
     private void addValues(int stepStride) throws IOException {
         BitSet later = laterAmong(places, RepeatedEdges.NONE);
+        Stream.generate(HashSet<Double>::new).limit(values.count()).forEach(sharedValues::add);
         for (int unit = 0; unit < values.units(); unit += stepStride) {
             for (int layer = 0; layer < values.count(); layer++) {
                 for (int index = 0; index < cells.length; ) {
@@ -226,11 +227,8 @@ final class RepeatFinder {
                         fingerprints[index] = SharedPlaces.mix(fingerprints[index] ^ Double.doubleToLongBits(value));
                         if (!Double.isNaN(value)) {
                             valued.set(index);
-                        }
-                        if (Math.abs(value) > zero) {
-                            telling.set(index);
-                            if (sharedValues.size() < TELLING_VALUES && later.get(index)) {
-                                sharedValues.add(value);
+                            if (later.get(index) && sharedValues.get(layer).size() <= TELLING_VALUES) {
+                                sharedValues.get(layer).add(Math.abs(value) > zero ? value : 0);
                             }
                         }
                     }
