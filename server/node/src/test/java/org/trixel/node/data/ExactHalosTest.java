@@ -68,7 +68,8 @@ class ExactHalosTest {
         byte[] piece = isUncut ? Piece.markUncut(cut.getValue()) : cut.getValue();
         PieceStore store = Reflection.newProxy(
                 PieceStore.class,
-                (_, method, _) -> method.getName().equals("hasRoom") ? true : Optional.of(PieceBytes.of(piece)));
+                (_, method, _) ->
+                        method.getName().equals("hasRoomInFolder") ? true : Optional.of(PieceBytes.of(piece)));
         Tile target =
                 new Tile(Htm.trixelOf(13_500_000, 20_000_000, 8), cut.getKey().period());
         FakeNetwork network = new FakeNetwork();
