@@ -380,7 +380,7 @@ class RepairProgressTest {
     private PieceStore sources() {
         byte[] piece = SamplePiece.bytes();
         return Reflection.newProxy(PieceStore.class, (_, method, arguments) -> {
-            if (method.getName().equals("hasRoom")) {
+            if (method.getName().startsWith("hasRoom")) {
                 return true;
             }
             if (method.getName().equals("open") && isUnreadable.test((PieceKey) arguments[0])) {
