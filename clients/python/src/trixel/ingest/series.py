@@ -121,7 +121,7 @@ def _usual(units: str) -> str:
 def _period(positions: Positions, method: str) -> str:
     if positions.time is None or positions.schema.HasField("swath") or method in ("point", RUNNING_TOTAL):
         return ""
-    lengths = np.diff(positions.bounds).ravel()
+    lengths = np.diff(times.in_noleap_calendar(positions.bounds) if positions.schema.is_noleap else positions.bounds)
     lengths = lengths[(lengths > 0) & bool(method) & (not method.endswith("sum"))]
     said = [str(positions.data.attrs.get(key)).lower() for key in ("frequency", "temporal_range")]
     found = [
@@ -130,4 +130,7 @@ def _period(positions: Positions, method: str) -> str:
         if lengths.size and low <= lengths.min() <= lengths.max() <= high
     ]
     found += [name for text in said for name, (_, _, names) in _PERIODS.items() if re.fullmatch(names, text)]
+    # Several steps of one length cannot all be parts of longer periods.
+    if lengths.size > 1 and not np.ptp(lengths) and int(lengths[0]) in range(0, 28 * times.DAY, times.DAY):
+        found.append(f"{lengths[0] // times.DAY}d")
     return next(iter(found), "")
