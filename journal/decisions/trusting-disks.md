@@ -29,7 +29,7 @@ A node that finds one disk locked does not start on the others, since two proces
 
 ## A `dir` that is older than its disks
 
-It shows in three ways: a segment's number is beyond those that `dir` has reserved; a disk with segments is new to `dir`; or the index has live pieces in a segment that its disk has deleted. The last catches a copy that was made while the node ran.
+It shows in three ways: a segment's number is beyond those that `dir` has reserved; a disk with segments is new to `dir`; or the index has live pieces in a segment that its disk has deleted. The last was meant to catch a copy that was made while the node ran, and did not, so [a clock](../bugs/b1380-snapshot-of-dir.md) is a fourth.
 
 - **Refusing to start** would break the restore of one machine, which only has to catch up.
 - **Listing the later ingests** needs a file that grows, and that follows pieces as they are rewritten.

@@ -4,6 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 import yaml
 
 from harness.cluster import Cluster, eventually, trixel
@@ -12,7 +13,8 @@ from harness.known import only_number, total_of, write_globe
 SWEEP_SECONDS = 5
 
 
-def test_recover_names_what_is_gone_and_the_later_folder_still_has_it(tmp_path):
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_recover_names_what_is_gone_and_the_later_folder_still_has_it(tmp_path, is_snapshot):
     job = tmp_path / "job.yaml"
     job.write_text(yaml.safe_dump(total_of("rain") | {"reuse": False}))
     options = {"disks": 2, "no_compaction": True, "sweep_after": f"{SWEEP_SECONDS}s"}
@@ -35,10 +37,11 @@ def test_recover_names_what_is_gone_and_the_later_folder_still_has_it(tmp_path):
         for file in files:
             cluster.call("ingest", "rain", file).succeeded()
         cluster.call("run", job, "-o", tmp_path / "before.csv").succeeded()
-        cluster.stop(name)
+        pause, go_on = (cluster.freeze, cluster.thaw) if is_snapshot else (cluster.stop, cluster.start)
+        pause(name)
         shutil.copytree(folder, tmp_path / "backup", symlinks=True)
         backed_up = segments()
-        cluster.start(name)
+        go_on(name)
         cluster.call("compaction", on=True, quiet="1s", many=4).succeeded()
         eventually(lambda: not backed_up & segments(), "the compacted pieces are erased")
 

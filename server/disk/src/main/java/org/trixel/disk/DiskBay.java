@@ -164,7 +164,7 @@ final class DiskBay {
     }
 
     private void bringIntoUse() throws IOException {
-        MountedDisk disk = MountedDisk.open(path, settings, calls, recovery.roster(), origin);
+        MountedDisk disk = MountedDisk.open(path, settings, calls, recovery, origin);
         mounted = disk;
         synchronized (this) {
             volume = disk.volume();

@@ -134,7 +134,8 @@ public final class DiskPieceStore implements PieceStore {
         resources.register(queue::close);
         this.rewriter = new SegmentRewriter(volumes, inventory, queue, appender, this::announceRebuilt);
         this.leveller = new DiskLeveller(volumes, inventory, rewriter);
-        DiskRecovery recovery = new DiskRecovery(volumes, inventory, queue, roster, olderFolder);
+        DiskRecovery recovery = new DiskRecovery(
+                volumes, inventory, queue, roster, olderFolder, new WriteClock(folder.resolve("clock"), olderFolder));
         this.bays = new DiskBays(settings, recovery, new DiskBay.Events() {
             @Override
             public void lost() {

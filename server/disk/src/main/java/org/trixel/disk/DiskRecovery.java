@@ -19,7 +19,8 @@ record DiskRecovery(
         SegmentInventory inventory,
         GroupCommitQueue queue,
         DiskRoster roster,
-        OlderFolderMark olderFolder) {
+        OlderFolderMark olderFolder,
+        WriteClock clock) {
     void run(Volume volume, DiskLabel label) throws IOException {
         SegmentFiles files = volume.files();
         NavigableMap<Integer, Long> found = files.list();
@@ -58,7 +59,7 @@ record DiskRecovery(
 
     /**
      * For a start, once all disks are recovered. Pieces leave the index before their segment goes, unless they have moved. So
-     * an index that misses some is from a copy of the folder, even one that was made while the node ran.
+     * an index that misses some is from a copy of the folder.
      */
     void noteDeletedSegments() throws IOException {
         Set<String> working = volumes.working().stream().map(Volume::name).collect(Collectors.toSet());

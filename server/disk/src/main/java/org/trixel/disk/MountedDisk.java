@@ -46,6 +46,7 @@ final class MountedDisk {
     private final DiskLabel label;
     private final OriginFile origin;
     private final DiskCalls calls;
+    private final WriteClock clock;
     private final FreeSpace measured;
     private final Volume volume;
 
@@ -60,7 +61,7 @@ final class MountedDisk {
             DiskLabel label,
             DiskBay.Settings settings,
             DiskCalls calls,
-            DiskRoster roster,
+            DiskRecovery recovery,
             OriginFile origin)
             throws IOException {
         this.path = path;
@@ -68,6 +69,7 @@ final class MountedDisk {
         this.calls = calls;
         folder = label.folderOn(path);
         this.origin = origin;
+        clock = recovery.clock();
         measured = calls.call("read", 0, () -> settings.surroundings().freeSpaceOf(path));
         FreeSpace kept = new FreeSpace(() -> freeBytes, measured.reserve(), measured.cheapRewriteBytes());
         SegmentFiles files = new SegmentFiles(
@@ -78,29 +80,36 @@ final class MountedDisk {
                 settings.shares());
         volume = new Volume(
                 files,
-                new SegmentWriter(files, settings.disk(), roster),
+                new SegmentWriter(files, settings.disk(), recovery.roster()),
                 new DiskRoom(folder, settings.disk(), kept),
                 kept.segmentBytes(),
-                this::measure);
+                () -> {
+                    clock.noteWrite();
+                    measure();
+                });
     }
 
     /** Labels the disk if it is new. Nothing else on it has been touched, and it is to be {@linkplain #claim claimed} next. */
-    static MountedDisk open(Path path, DiskBay.Settings settings, DiskCalls calls, DiskRoster roster, OriginFile origin)
+    static MountedDisk open(
+            Path path, DiskBay.Settings settings, DiskCalls calls, DiskRecovery recovery, OriginFile origin)
             throws IOException {
         DiskLabel label = new DiskAdmission(
                         path,
                         settings.listed().node(),
                         calls,
-                        roster,
+                        recovery.roster(),
                         settings.surroundings().mounts())
                 .admit();
-        return new MountedDisk(path, label, settings, calls, roster, origin);
+        return new MountedDisk(path, label, settings, calls, recovery, origin);
     }
 
     /** Shuts other processes out until it is closed. It has then passed a probe, and none of its segments is known yet. */
     void claim() throws IOException {
         lock = lock(folder, calls);
         checkOrigin();
+        if (hasSegments()) {
+            clock.compareWith(calls.call("read", PROBE_BYTES, () -> WriteClock.readFrom(folder.resolve("probe"))));
+        }
         probe();
     }
 
@@ -125,12 +134,14 @@ final class MountedDisk {
     /** Another federation would sweep its pieces. */
     private void checkOrigin() throws IOException {
         Optional<byte[]> copy = readOrigin();
-        if (copy.isPresent()
-                && calls.call("read", 0, () -> FileStatus.list(folder)).stream()
-                        .anyMatch(file -> file.toString().endsWith(".segment"))
-                && !origin.accepts(copy.get())) {
+        if (copy.isPresent() && hasSegments() && !origin.accepts(copy.get())) {
             throw new Unfit("its pieces belong to another federation");
         }
+    }
+
+    private boolean hasSegments() throws IOException {
+        return calls.call("read", 0, () -> FileStatus.list(folder)).stream()
+                .anyMatch(file -> file.toString().endsWith(".segment"));
     }
 
     private Optional<byte[]> readOrigin() throws IOException {
@@ -151,8 +162,9 @@ final class MountedDisk {
             throw absent(path);
         }
         measure();
+        long ticks = clock.tickIfDue();
         try {
-            calls.run("sync", PROBE_BYTES, this::writeProbe);
+            calls.run("sync", PROBE_BYTES, () -> writeProbe(ticks));
             volume.room().noteReadOnly(false);
             copyOrigin();
         } catch (NoSuchFileException _) {
@@ -173,11 +185,11 @@ final class MountedDisk {
     }
 
     /** In place, which needs no room on most file systems. */
-    private void writeProbe() throws IOException {
+    private void writeProbe(long ticks) throws IOException {
         try (FileChannel file =
                 FileChannel.open(folder.resolve("probe"), hasProbeFile ? Set.of(WRITE) : Set.of(CREATE, WRITE))) {
             hasProbeFile = true;
-            file.write(ByteBuffer.allocate(PROBE_BYTES), 0);
+            file.write(ByteBuffer.allocate(PROBE_BYTES).putLong(0, ticks), 0);
             file.force(false);
         }
     }
