@@ -15,7 +15,7 @@ import xarray as xr
 
 from trixel import period_notes, saves
 from trixel.catalog import Catalog, PinnedCoverage
-from trixel.errors import CoverageWarning, bad_argument
+from trixel.errors import CoverageWarning, Refused, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler, infinities
 from trixel.query.as_in_xarray import finish_of
@@ -116,8 +116,10 @@ class Job:
         snapshot: int,
         regions: Regions | None = None,
         finish: Finish | None = None,
+        no_file: Refused | None = None,
     ) -> None:
         self.id = id
+        self._no_file = no_file
         self.snapshot = snapshot
         self._federation = federation
         self._is_cancelled = False
@@ -137,6 +139,8 @@ class Job:
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         """Streams the result into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
+        if self._no_file:
+            raise self._no_file
         return self._result.in_file(path)
 
     def status(self) -> Literal["running", "done", "failed", "cancelled"]:
@@ -196,8 +200,15 @@ class Submission:
     """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
 
     def __init__(
-        self, catalog: Catalog, query: Query, saved_as: str | None = None, *, finish: Finish | None = None
+        self,
+        catalog: Catalog,
+        query: Query,
+        saved_as: str | None = None,
+        *,
+        finish: Finish | None = None,
+        no_file: Refused | None = None,
     ) -> None:
+        self._no_file = no_file
         saved = saves.SavedCoverage(catalog, saved_as, query) if saved_as else None
         coverage = saved or PinnedCoverage(catalog)
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)
@@ -251,7 +262,7 @@ class Submission:
     def submit(self) -> Job:
         self._request.detached = True
         confirmed = self._confirm()
-        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish)
+        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish, self._no_file)
 
     def save(self, name: str) -> None:
         if self._periods:

@@ -56,17 +56,17 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     @property
     def lat(self) -> QueryArray:
         """The latitude of each cell's centre, in degrees. A matched partner has its own, as for `lon` and `time`."""
-        return self._coordinate("lat", lambda _: Text("lat"))
+        return self._coordinate("lat")
 
     @property
     def lon(self) -> QueryArray:
         """The longitude of each cell's centre, as its file labelled it: from 0 to 360, say."""
-        return self._coordinate("lon", lambda cells: longitudes.labels(cells, self._coverage()))
+        return self._coordinate("lon")
 
     @property
     def time(self) -> QueryArray:
         """Each cell's time, in days since 1970. It compares with dates, and has `dt.year` to `dt.minute`."""
-        return self._coordinate("time", lambda _: _TIME)
+        return self._coordinate("time")
 
     def sel(self, indexers: Mapping[str, Any] | None = None, /, **labels: Any) -> R:
         """Selects by label. Slices include both ends, and a partial date, such as "2015", is its whole period.
@@ -176,10 +176,13 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def _with(self, query: Query) -> R:
         return cast(R, type(self)(self._catalog, query))
 
-    def _coordinate(self, name: str, formula: Callable[[Cells], Expression]) -> QueryArray:
+    def _coordinate(self, name: str, *, of_partner: bool = True) -> QueryArray:
+        def formula(cells: Cells) -> Expression:
+            return longitudes.labels(cells, self._coverage()) if name == "lon" else Text(name)
+
         cells, query = self._query.on_cells()
         partner = joining.partner_of(query, name)
-        if not (partner and partner.join):
+        if not (of_partner and partner and partner.join):
             return self._field(name, formula(cells))
         source = partner.join.source
         if isinstance(source, Stored) and name in self._catalog.describe_again(source).query().entries:

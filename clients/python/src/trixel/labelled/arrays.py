@@ -1,8 +1,7 @@
 """`Array` and `Dataset`: xarray's own classes, with lazy values.
 
-A step is taken on the values by xarray, which gives the labels and a graph. If a job has the same spelling, the step is
-taken on that too. Such a job has omitted limits, regions and saves, which a graph of fixed shape cannot have. Values
-whose shape is not known before their job runs, such as a swath's, have only that: they are `Unshaped`.
+xarray takes each step, which gives the labels and a graph, and that graph alone is computed. Values whose shape is not
+known before their job runs, such as a swath's, have a job in its place: they are `Unshaped`.
 """
 
 from __future__ import annotations
@@ -13,28 +12,32 @@ import os
 import warnings
 from abc import ABCMeta
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial, wraps
 from pathlib import Path
-from typing import Any, Never, cast
+from typing import Any, Never, TypeVar, cast
 
 import numpy as np
 import xarray as xr
 
 from trixel.api import groups as job_groups
-from trixel.api.arrays import Lazy, QueryDataset, TimeFields
-from trixel.catalog import Catalog
+from trixel.api.arrays import Lazy, QueryArray, QueryDataset
+from trixel.catalog import Catalog, one_version
 from trixel.errors import Error, Refused, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
-from trixel.labelled import groups, in_xarray, rows, running, sources, spellings
+from trixel.labelled import groups, in_place, in_xarray, matched, own_spellings, recipes, rows, running, sources
+from trixel.labelled.crossing import OneJob
 from trixel.labelled.in_xarray import loaded, mapped
-from trixel.labelled.spellings import Spelling
-from trixel.lazy import graph
-from trixel.query import joining
-from trixel.query.frames import MAP, Cells, Space, Stored
-from trixel.query.infinities import InfinityError
+from trixel.labelled.recipes import Origin, Recipe
+from trixel.lazy import graph, plans
+from trixel.lazy.duck import Deferred
+from trixel.lazy.graph import Node
+from trixel.lazy.places import GRID
+from trixel.query.frames import MAP, Grid, Space
 from trixel.query.model import Query
+from trixel.versions import OutdatedError, outdated
+
+T = TypeVar("T")
 
 _BINARY = "add sub mul truediv floordiv pow mod and or xor".split()
 _COMPARISONS = "eq ne lt le gt ge".split()
@@ -46,17 +49,10 @@ _IN_PLACE = "load load_async update close set_close persist pipe".split()
 _INNARDS = "variable variables xindexes _variable _variables _coords _indexes _to_temp_dataset".split()
 
 
-def _job(x: Any) -> Any:
-    """None if it has no spelling of a job's own."""
-    if isinstance(x, Unshaped | GroupBy):
-        return x._job
-    spelling = getattr(x, "_spelling", None) if isinstance(x, _Shaped) else None
-    return spelling.job if spelling and spelling.holds_for(x) else None
-
-
 def _bare(x: Any) -> Any:
     if not isinstance(x, _Shaped):
         return x
+    in_place.settle(x)
     return _as(xr.DataArray if isinstance(x, xr.DataArray) else xr.Dataset, x)
 
 
@@ -68,57 +64,87 @@ def _as(kind: type, x: Any) -> Any:
     return result
 
 
-def _shaped(plain: Any, job: Any = None) -> Any:
+def _shaped(plain: Any, recipe: Recipe | None = None, *, is_of_labels: bool = False) -> Any:
+    """Values in memory are xarray's own, unless they are worked out from the labels, which a job has too."""
     if type(plain) is tuple:
         return tuple(map(_shaped, plain))
-    if not isinstance(plain, xr.DataArray | xr.Dataset):
-        return plain
-    job = job if spellings.fits(job, plain) else None
-    if job is None and not sources.nodes_in(plain):
+    if not isinstance(plain, xr.DataArray | xr.Dataset) or not (is_of_labels or sources.nodes_in(plain)):
         return plain
     result = _as(Dataset if isinstance(plain, xr.Dataset) else Array, plain)
-    object.__setattr__(result, "_spelling", None if job is None else Spelling.of(result, job))
+    _remember(result, recipe)
     return result
 
 
-def _of_job(job: Any, operands: Sequence[Any]) -> Any:
-    """What only a job could give. It has a shape if it lies on the very cells of an operand."""
-    if isinstance(job, job_groups.GroupBy):
-        return GroupBy(None, job)
-    if not isinstance(job, Lazy):
-        return job
-    if isinstance(frame := job._query.frame, Cells) and isinstance(frame.source, Stored) and not job._query.pooling:
-        for each in (each._values if isinstance(each, GroupBy) else each for each in operands):
-            if isinstance(each, _Shaped) and (own := _job(each)) is not None and own._query.frame == frame:
-                # Whatever is wrong with it is said when it is computed.
-                with suppress(Refused):
-                    if (plain := sources.on_cells_of(job, _bare(each))) is not None:
-                        return _shaped(plain, job)
-    return (UnshapedDataset if isinstance(job, QueryDataset) else UnshapedArray)(job)
+def _remember(x: _Shaped, recipe: Recipe | None) -> None:
+    object.__setattr__(x, "_made", recipe and (recipe.giving(x), in_place.state_of(x)))
 
 
-def _spelled(x: Any, *, at_any_cost: bool = False) -> Any:
-    """An operand, as a job's spelling takes it."""
-    if (job := _job(x)) is not None:
-        return job
+def _recipe(x: Any) -> Recipe | None:
+    """None if it is not known how it was made, as after `xr.where`, or if it has been changed in place since."""
+    if isinstance(x, Unshaped | GroupBy):
+        return x._recipe
+    made = getattr(x, "_made", None) if isinstance(x, _Shaped) else None
+    return made[0] if made and made[1] == in_place.state_of(_bare(x)) else None
+
+
+def _kept(x: Any) -> Any:
+    """An operand, as a recipe has it. The user may go on to change theirs."""
     if isinstance(x, job_groups.By):
-        return replace(x, array=_spelled(x.array, at_any_cost=True))
+        return replace(x, array=_kept(x.array))
+    if recipe := _recipe(x):
+        return recipe
+    if isinstance(x, xr.DataArray | xr.Dataset):
+        return _shaped(_bare(x).copy())
+    return x.copy() if isinstance(x, np.ndarray) else x
+
+
+def _premises(*operands: Any) -> tuple[Node, ...]:
+    """The graphs that they were made of. They hold at any version at which those do."""
+    found: list[Node] = []
+    for x in (each.array if isinstance(each, job_groups.By) else each for each in operands):
+        if isinstance(x, Unshaped | GroupBy):
+            found += x._premises
+        elif isinstance(x, xr.DataArray | xr.Dataset):
+            found += sources.nodes_in(x)
+    return tuple(dict.fromkeys(found))
+
+
+def _of_job(job: Any, recipe: Recipe | None = None, operands: Sequence[Any] = ()) -> Any:
+    """What only a job could give. It has a shape if it lies on the very cells of an operand."""
+    if not isinstance(job, Lazy | job_groups.GroupBy):
+        return job
+    recipe = replace(recipe, job=job) if recipe else Recipe.of_job(job, _of_job)
+    if isinstance(job, job_groups.GroupBy):
+        return GroupBy(None, recipe, operands[0] if operands else None, premises=_premises(*operands))
+    if rows.is_of_stored_cells(job) and not job._query.pooling:
+        for each in (each._values if isinstance(each, GroupBy) else each for each in operands):
+            own = recipes.translated(_recipe(each)) if isinstance(each, _Shaped) else None
+            if own is not None and own._query.frame == job._query.frame and (cells := matched.cells_of(_bare(each))):
+                return _shaped(matched.under_labels(job, _bare(each), cells, _premises(*operands)), recipe)
+    return (UnshapedDataset if isinstance(job, QueryDataset) else UnshapedArray)(job, recipe, _premises(*operands))
+
+
+def _crossed(x: Any, *, with_places: bool = False, may_leave_area: bool = False) -> Any:
+    """An operand, as a job's own spelling takes it. `with_places`, a picked row or column keeps its position."""
+    if isinstance(x, job_groups.By):
+        return replace(x, array=_crossed(x.array, with_places=with_places, may_leave_area=may_leave_area))
+    if isinstance(x, Unshaped):
+        return x._job
+    job = recipes.translated(_recipe(x))
     is_labelled = isinstance(x, xr.DataArray | xr.Dataset)
-    if is_labelled and sources.nodes_in(x) and at_any_cost:
-        return running.OneJob(_bare(x)).spelled()
-    if isinstance(x, GroupBy) or (is_labelled and (x.dims or isinstance(x, xr.Dataset) or sources.nodes_in(x))):
-        raise _UnspelledError("BAD_JOB", "This needs numbers, or values of the store. Ingest other arrays first.")
+    if job is not None and not (with_places and is_labelled and {*MAP} & {*x.coords} - {*job._query.shape.space}):
+        return job
+    if is_labelled and sources.nodes_in(x):
+        return OneJob(_bare(x), with_places=with_places).on_cells(may_leave_area=may_leave_area)
+    if isinstance(x, GroupBy) or recipes.is_foreign(x):
+        raise bad_job("This needs numbers, or values of the store. Ingest other arrays first.")
     return _bare(x)
 
 
-class _UnspelledError(Refused):
-    pass
-
-
-def _unspelled(name: str, snapshot: rows.OneSnapshot, x: Any) -> Any:
+def _unspelled(name: str, x: Any) -> Any:
     """An operand, as xarray takes it."""
     if isinstance(x, Unshaped):
-        return type(x)(snapshot.of(x._job))._fetched(name)
+        return x._fetched(name)
     return x._plain() if isinstance(x, GroupBy) else _bare(x)
 
 
@@ -127,59 +153,80 @@ def _step(
     take: Callable[..., Any],
     arguments: Sequence[Any],
     options: dict[str, Any],
-    take_on_job: Callable[..., Any] | None = None,
+    spell: Callable[..., Any] | None = None,
 ) -> Any:
-    operands: list[Any] = []
+    """`spell` takes the same step on a job's values, where `take` would not."""
+    arguments, options = mapped(lambda each: list(each) if isinstance(each, Iterator) else each, [arguments, options])
+    recipe = Recipe.of_step(name, take, spell or take, *mapped(_kept, [arguments, options]))
+    with one_version():
+        try:
+            return _taken(recipe, arguments, options)
+        except (OutdatedError, KeyError):
+            # A label may have come since the dataset was taken.
+            if (again := recipes.rebuilt(recipe)) is None:
+                raise
+            return again
+
+
+def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    name, operands = recipe.name, list[Any]()
     mapped(operands.append, [arguments, options])
     has_own_keys = any(isinstance(each, Space | job_groups.By) for each in operands)
     has_own_keys |= name == "groupby" and isinstance(options.get("time"), str)
-    is_own = name in _OWN or (name == "mean" and "weights" in options) or has_own_keys
-    job = refusal = None
-    try:
-        if is_own or any(_job(each) is not None for each in operands):
-            own_arguments, own_options = mapped(partial(_spelled, at_any_cost=is_own), [arguments, options])
-            job = (take_on_job or take)(*own_arguments, **own_options)
-    except (Refused, TypeError, AttributeError) as error:
-        if is_own or getattr(error, "code", "BAD_JOB") not in ("BAD_JOB", "BAD_ARGUMENT", "LIMIT_EXCEEDED"):
-            raise
-        refusal = error if type(error) is Refused else None
+    if name in _OWN or (name == "mean" and "weights" in options) or has_own_keys:
+        return _by_a_job(recipe, arguments, options, operands)
     unshaped = [x for x in operands if isinstance(x, Unshaped) or (isinstance(x, GroupBy) and x._grouped is None)]
-    if job is not None and (is_own or unshaped):
-        return _of_job(job, operands)
+    job, refusal = recipes.attempted(recipe) if unshaped else (None, None)
+    if job is not None:
+        return _of_job(job, recipe, operands)
     if any(isinstance(each, GroupBy) or each._query.pooling for each in unshaped):
         raise refusal or bad_job(f"The nodes cannot compute {name} of these groups. Reduce them first.")
     try:
         with graph.named(name):
-            plain_arguments, plain_options = mapped(partial(_unspelled, name, rows.OneSnapshot()), [arguments, options])
-            plain = in_xarray.taken(name, take, plain_arguments, plain_options)
-    except (Refused, *in_xarray.ERRORS) as error:
-        if job is not None:
-            return _of_job(job, operands)
+            plain_arguments, plain_options = mapped(partial(_unspelled, name), [arguments, options])
+            plain = in_xarray.taken(name, recipe.take, plain_arguments, plain_options)
+    except in_xarray.ERRORS as error:
+        job, refusal = (None, refusal) if unshaped else recipes.attempted(recipe)
+        if job is not None and own_spellings.is_only_a_jobs(name, error, _bare(arguments[0]), arguments[1:], options):
+            return _of_job(job, recipe, operands)
         raise in_xarray.as_refusal(error, refusal).with_traceback(error.__traceback__) from None
     if isinstance(plain, in_xarray.GROUPS):
-        if job is not None and sources.may_move(arguments[0]):
-            return GroupBy(None, job, arguments[0])
         values, *keys = plain_arguments
         # Anything but a reduction needs a lazy key's values.
-        again = cache(lambda: take(values, *mapped(loaded, keys), **mapped(loaded, plain_options)))
+        again = cache(lambda: recipe.take(values, *mapped(loaded, keys), **mapped(loaded, plain_options)))
         own = arguments[0] if isinstance(arguments[0], _Shaped) else values
-        return GroupBy(plain, job, own, again if isinstance(plain, groups.LazyGroups) else None)
-    if spellings.pairs_levels_otherwise(job, plain):
-        return _of_job(job, operands)
-    result = _shaped(plain, job)
-    if job is None and isinstance(first := arguments[0], _Shaped) and type(result) is type(first):
-        # A copy, or new attributes.
-        if _job(first) is not None and first._spelling.holds_for(result):
-            object.__setattr__(result, "_spelling", first._spelling)
-    return result
+        return GroupBy(plain, recipe, own, again if isinstance(plain, groups.LazyGroups) else None)
+    if own_spellings.changes_nothing(name, plain_arguments[0], plain):
+        recipe = replace(recipe, spell=own_spellings.unchanged)
+    return _shaped(plain, recipe, is_of_labels=bool(recipe.origins) and not (unshaped or _premises(*operands)))
+
+
+def _by_a_job(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any], operands: Sequence[Any]) -> Any:
+    name, driver = recipe.name, arguments[1] if len(arguments) > 1 else options.get("x")
+    plans.catalog_of(*_premises(*operands))
+    is_match = name.startswith("match_")
+    if is_match and isinstance(driver, _Shaped) and (cells := matched.cells_of(_bare(driver))):
+        partner = _crossed(arguments[0], with_places=name in ("match_nearest", "match_radius", "match_trixel"))
+        on = QueryArray(matched.catalog_of(driver), cells.query.on_cells()[1])
+        job = recipe.take(partner, on, *arguments[2:], **{key: each for key, each in options.items() if key != "x"})
+        premises = _premises(driver, *arguments[: not rows.is_of_stored_cells(partner)])
+        if isinstance(own := recipe.arguments[0], Recipe):
+            recipe = replace(recipe, arguments=(replace(own, job=partner), *recipe.arguments[1:]))
+        return _shaped(matched.under_labels(job, _bare(driver), cells, premises), recipe)
+    crossed = partial(
+        _crossed,
+        with_places=is_match or name == "regrid" or any(isinstance(each, Space) for each in operands),
+        may_leave_area=name == "regrid" or any(isinstance(each, Grid) for each in operands),
+    )
+    own_arguments, own_options = mapped(crossed, [arguments, options])
+    if name == "agg":
+        own_options = {key: partial(_entry, each) if callable(each) else each for key, each in own_options.items()}
+    return _of_job(recipe.take(*own_arguments, **own_options), recipe, operands)
 
 
 def _method(name: str) -> Callable[..., Any]:
     def method(self: Any, /, *arguments: Any, **options: Any) -> Any:
         if name in ("where", "assign"):
-            if name == "assign" and len(options) > 1 and any(map(callable, options.values())):
-                first, *others = options.items()
-                return self.assign(*arguments, **dict([first])).assign(**dict(others))
             arguments, options = mapped(lambda each: each(self) if callable(each) else each, [arguments, options])
         if name == "where" and len(arguments) == 1 and options == {"drop": True}:
             if _is_of_swath(self) and isinstance(arguments[0], UnshapedArray) and _is_of_swath(arguments[0]):
@@ -187,20 +234,14 @@ def _method(name: str) -> Callable[..., Any]:
         if name in ("map", "apply") and isinstance(self, GroupBy) and arguments:
             function = arguments[0]
             arguments = (lambda each, *others, **more: _bare(function(_shaped(each), *others, **more)), *arguments[1:])
-        if name == "agg":
-            options = {key: partial(_entry, each) if callable(each) else each for key, each in options.items()}
-
-        def selected(job: Any, /, indexers: Any = None, **labels: Any) -> Any:
-            return job.sel(spellings.for_rising_axes(self, {**(indexers or {}), **labels}))
-
-        on_job = selected if name == "sel" and isinstance(self, _Shaped) else None
-        return _step(name, partial(_called, name), (self, *arguments), options, on_job)
+        spell = own_spellings.selection(_bare(self)) if name == "sel" and isinstance(self, _Shaped) else None
+        return _step(name, partial(_called, name), (self, *arguments), options, spell)
 
     return method
 
 
 def _is_of_swath(x: Any) -> bool:
-    return isinstance(x, Unshaped) and spellings.is_of_stored_cells(x._job) and x._job._query.shape.is_swath
+    return isinstance(x, Unshaped) and rows.is_of_stored_cells(x._job) and x._job._query.shape.is_swath
 
 
 def _called(name: str, x: Any, /, *arguments: Any, **options: Any) -> Any:
@@ -208,12 +249,21 @@ def _called(name: str, x: Any, /, *arguments: Any, **options: Any) -> Any:
 
 
 def _entry(function: Callable[[Any], Any], values: Lazy[Any]) -> Any:
-    return _spelled(function(_of_job(values, ())))
+    return _crossed(function(_of_job(values)))
+
+
+def _part(x: Any, take: Callable[[Any], Any], spell: Callable[[Any], Any] | None = None) -> Recipe | None:
+    """That of one of its variables or coordinates."""
+    return (whole := _recipe(x)) and Recipe.of_step("a part", take, spell or take, [whole], {})
 
 
 def _operator(name: str, *, is_reflected: bool = False) -> Callable[..., Any]:
     function = getattr(operator, f"__{name}__")
     return lambda *operands: _step(name, function, operands[::-1] if is_reflected else operands, {})
+
+
+def _operator_in_place(name: str) -> Callable[..., Any]:
+    return lambda x, other: x._become(_operator(name)(x, other))
 
 
 class _Operators:
@@ -230,145 +280,194 @@ class _Values(_Operators):
 
     @property
     def _query(self) -> Query:
-        return self._one_job()._query
+        return cast(Query, _crossed(self, with_places=True)._query)
 
-    @property
-    def _catalog(self) -> Catalog:
-        return self._one_job()._catalog
-
-    def _one_job(self) -> Lazy[Any]:
-        return cast(Lazy[Any], job if (job := _job(self)) is not None else running.OneJob(_bare(self)).spelled())
+    def _run(self, way: Callable[[Any], T]) -> T:
+        """At the newest version. If the values do not hold there, they are built again."""
+        with one_version():
+            try:
+                return way(self)
+            except OutdatedError:
+                if (again := recipes.rebuilt(_recipe(self))) is None:
+                    raise
+                if isinstance(self, Array) and isinstance(again, Array):
+                    again.attrs = self.attrs
+                return way(again if isinstance(again, _Values) else _shaped(again, is_of_labels=True))
 
     def _result(self) -> Lazy[Any]:
-        return self._one_job()
+        """The job whose own result is these values."""
+        raise NotImplementedError
 
     def _submission(self) -> Submission:
         return self._result()._submission()
 
     def to_job(self) -> dict[str, Any]:
         """The one job that gives these values."""
+        return self._run(lambda x: cast(dict[str, Any], x._job_text()))
+
+    def _job_text(self) -> dict[str, Any]:
         return self._submission().job
 
     def submit(self) -> Job:
         """Starts the job, and returns once its snapshot is fixed. It can be fetched for a day, from anywhere."""
-        return self._submission().submit()
+        return cast(Submission, self._run(lambda x: x._submission())).submit()
 
     def save(self, name: str) -> Dataset:
         """Makes the result a stored dataset, without its passing through this machine."""
-        (job := self._result()).save(name)
+
+        def saved(x: _Values) -> Catalog:
+            (job := x._result()).save(name)
+            return job._catalog
+
+        catalog = self._run(saved)
         try:
-            return stored(job._catalog, name)
+            return stored(catalog, name)
         except Error as error:
             # A refusal would say that nothing was changed.
             raise Unavailable("CATALOG_UNAVAILABLE", f"'{name}' was saved, but could not be opened. {error}") from None
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         """Streams a result of any size into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
-        return self._result().download(path)
+        return self._run(lambda x: cast(Path, x._result().download(path)))
 
 
 class _Shaped(_Values):
     __slots__ = ()
-    _spelling: Any
 
-    def _reduction(self) -> Any:
-        return job if (job := _job(self)) is not None and not spellings.is_of_stored_cells(job) else None
+    def _translated(self) -> Lazy[Any] | None:
+        plans.catalog_of(*_premises(self))
+        job: Lazy[Any] | None = recipes.translated(_recipe(self))
+        return None if job is None or rows.is_of_stored_cells(job) else job
 
     def _result(self) -> Lazy[Any]:
-        return job if (job := self._reduction()) is not None else running.OneJob(_bare(self)).spelled()
+        return job if (job := self._translated()) is not None else OneJob(_bare(self)).reduced()
+
+    def _job_text(self) -> dict[str, Any]:
+        return job.to_job() if (job := self._translated()) is not None else self._submission().job
 
     def _submission(self) -> Submission:
-        return running.OneJob(_bare(self)).submission() if self._reduction() is None else super()._submission()
+        return running.submission(_bare(self))
 
     def compute(self, *, max_bytes: int = MAX_BYTES, **_: Any) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
-        plain = _bare(self)
-        if (job := self._reduction()) is not None and (sources.nodes_in(plain) or spellings.reads_variables(job)):
-            with suppress(InfinityError):
-                return spellings.finished(job.compute(max_bytes=max_bytes), plain, self._spelling)
-        return running.computed(plain, max_bytes)
+        return self._run(
+            lambda x: (
+                running.computed(_bare(x), max_bytes) if isinstance(x, _Shaped) else x.compute(max_bytes=max_bytes)
+            )
+        )
 
     def explain(self) -> dict[str, Any]:
         """Estimates the jobs' tiles, cells and bytes without running them, and says which part runs where."""
-        if (job := self._reduction()) is None:
-            return running.explained(_bare(self))
-        return dict(job.explain())
+        return self._run(lambda x: running.explained(_bare(x)) if isinstance(x, _Shaped) else dict(x.explain()))
 
     def open(self) -> xr.Dataset:
         """The result as a lazy dataset, whose chunks are computed and fetched as they are read."""
-        if (job := self._reduction()) is not None:
-            return cast(xr.Dataset, spellings.finished(job.open(), _bare(self), self._spelling))
+        return self._run(lambda x: running.opened(_bare(x)) if isinstance(x, _Shaped) else cast(xr.Dataset, x.open()))
+
+    def _become(self, result: Any) -> Any:
+        recipe = _recipe(result)
+        if not (isinstance(result, _Shaped) and in_place.took_values(self, result)):
+            return result
+        _remember(self, recipe)
+        return self
+
+    def _measured(self) -> Any:
+        """A number of steps may go into a formula, which could then not be built again."""
+        if "time" in self.dims and (made := getattr(self, "_made", None)):
+            for origin in made[0].origins:
+                origin.is_measured = True
+        return _bare(self)
+
+    @property
+    def sizes(self) -> Any:
+        return self._measured().sizes
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        """Without the recipe, which has the store's token."""
         plain = _bare(self)
-        return cast(
-            xr.Dataset, plain if isinstance(plain, xr.Dataset) else plain.to_dataset(name=plain.name or "value")
-        )
+        return _shaped, (plain,)
 
     def __getattr__(self, name: str) -> Any:
-        if name in ("_spelling", "_cache") or name.startswith("__"):
+        if name in ("_made", "_cache") or name.startswith("__"):
             raise AttributeError(name)
-        if name in ("time", *MAP) and (job := _job(self)) is not None and joining.partner_of(job._query, name):
-            return UnshapedArray(getattr(job, name))
+        if name in GRID and matched.has_own(self, name):
+            return self._partners(name)
         if name in self.coords:
             return self[name]
         return super().__getattr__(name)  # type: ignore[misc]
 
+    def _partners(self, name: str) -> Any:
+        recipe, own = _part(self, operator.attrgetter(name)), matched.partners_own(_bare(self), name)
+        if name != "time":
+            return _shaped(own, recipe)
+        job = recipes.translated(recipe)
+        return UnshapedArray(
+            OneJob(own).on_cells(may_leave_area=False) if job is None else job, recipe, _premises(self)
+        )
+
     def __getitem__(self, key: Any) -> Any:
         if not isinstance(key, str):
             return _step("[]", operator.getitem, (self, key), {})
-        plain, job = _bare(self), _job(self)
+        plain = _bare(self)
         try:
             found = plain[key]
         except KeyError:
-            if isinstance(job, QueryDataset):
+            if isinstance(job := recipes.translated(_recipe(self)), QueryDataset):
                 job[key]
             raise
-        with suppress(Refused):
-            if isinstance(job, QueryDataset) and key in job:
-                return _shaped(found, job[key])
-            if job is not None and key in ("time", *MAP) and not joining.partner_of(job._query, key):
-                return _shaped(found, getattr(job, key))
-        return _shaped(found)
+        recipe = _part(self, operator.itemgetter(key), partial(own_spellings.item, key))
+        return _shaped(found, recipe, is_of_labels=recipe is not None and key in GRID)
 
 
 class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
     """One variable of the store, or anything that was worked out from some. It is computed when its values are read."""
 
-    __slots__ = ("_spelling",)
+    __slots__ = ("_made",)
 
     @property
     def values(self) -> Any:
+        def read(x: Any) -> Any:
+            if x is not self and not (isinstance(x, Array) and _bare(x).coords.equals(_bare(self).coords)):
+                raise outdated("The steps", ", ".join({each.name for each in plans.sources_of(*_premises(self))}))
+            return _bare(x).variable.values
+
         with graph.named("values"):
-            return self.variable.values
+            values = self._run(read)
+        return in_place.lent(data, values) if isinstance(data := self.variable._data, Deferred) else values
 
     @values.setter
     def values(self, values: Any) -> None:
         self.variable.values = values
 
+    shape = property(lambda self: self._measured().shape)
+    size = property(lambda self: self._measured().size)
+
+    def __len__(self) -> int:
+        return len(self._measured())
+
     @property
     def dt(self) -> Any:  # type: ignore[override]
         # xarray looks at the dates of other calendars themselves.
-        plain = (loaded(_bare(self)) if self.dtype == object else _bare(self)).dt
-        return _TimeFields(plain, job.dt if (job := _job(self)) is not None and job._is_time() else None)
+        return _TimeFields(self, (loaded(_bare(self)) if self.dtype == object else _bare(self)).dt)
 
 
 class Dataset(_Shaped, xr.Dataset):
     """Variables of the store, or any that were worked out from them. They are computed when their values are read."""
 
-    __slots__ = ("_spelling",)
+    __slots__ = ("_made",)
 
 
 class _TimeFields:
-    def __init__(self, plain: Any, job: TimeFields | None) -> None:
-        self._plain, self._job = plain, job
+    def __init__(self, dates: Any, fields: Any) -> None:
+        self._dates, self._fields = dates, fields
 
     def __getattr__(self, name: str) -> Any:
-        job = getattr(self._job, name, None)
-        if not isinstance(self._plain, Unshaped):
-            return _shaped(getattr(self._plain, name), job)
-        if job is None:
-            return getattr(self._plain._fetched(f"dt.{name}").dt, name)
-        (entry,) = job._query.entries.values()
-        return UnshapedArray(job._with(replace(job._query, entries={name: entry})))
+        recipe = _part(self._dates, operator.attrgetter(f"dt.{name}"))
+        if not isinstance(self._dates, Unshaped):
+            return _shaped(getattr(self._fields, name), recipe, is_of_labels=recipe is not None)
+        if (job := getattr(self._fields, name, None)) is None:
+            return getattr(self._dates._fetched(f"dt.{name}").dt, name)
+        return _of_job(job.rename(name), recipe, [self._dates])
 
 
 class Unshaped(_Values):
@@ -377,10 +476,12 @@ class Unshaped(_Values):
     They have a job's spellings. For any other of xarray's, they are computed or fetched first.
     """
 
-    __slots__ = ("_job",)
+    __slots__ = ("_job", "_premises", "_recipe")
 
-    def __init__(self, job: Lazy[Any]) -> None:
+    def __init__(self, job: Lazy[Any], recipe: Recipe | None = None, premises: tuple[Node, ...] = ()) -> None:
         self._job: Any = job
+        self._recipe = replace(recipe, job=job) if recipe else Recipe.of_job(job, _of_job)
+        self._premises = premises
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -388,27 +489,43 @@ class Unshaped(_Values):
         return xr.Dataset if type(self) is UnshapedDataset else xr.DataArray
 
     def __reduce_ex__(self, _: object) -> tuple[Any, ...]:
-        return type(self), (self._job,)
+        return type(self), (self._job, None, self._premises)
+
+    def _result(self) -> Lazy[Any]:
+        plans.catalog_of(*self._premises)
+        return cast(Lazy[Any], self._job)
 
     def _fetched(self, lacking: str | None, max_bytes: int = MAX_BYTES) -> Any:
-        return (
-            rows.fetched(self._job, lacking, max_bytes)
-            if spellings.is_of_stored_cells(self._job)
-            else self._job.compute(max_bytes=max_bytes)
-        )
+        def fetched(x: Any) -> Any:
+            if not isinstance(x, Unshaped):
+                return x.compute(max_bytes=max_bytes)
+            return rows.fetched(x._result(), lacking, max_bytes)
+
+        return self._run(fetched)
+
+    def _part(self, take: Callable[[Any], Any], spell: Callable[[Any], Any] | None = None) -> Any:
+        return _of_job((spell or take)(self._job), _part(self, take, spell), [self])
+
+    def _become(self, result: Any) -> Any:
+        if type(result) is not type(self):
+            return result
+        self._job, self._recipe, self._premises = result._job, result._recipe, result._premises
+        return self
 
     def compute(self, *, max_bytes: int = MAX_BYTES) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
         return self._fetched(None, max_bytes)
 
     def copy(self, deep: bool = True, data: Any = None) -> Any:
-        return type(self)(self._job) if data is None else self._fetched("copy").copy(deep, data)
+        if data is not None:
+            return self._fetched("copy").copy(deep, data)
+        return type(self)(self._job, self._recipe, self._premises)
 
     def explain(self) -> dict[str, Any]:
-        return dict(self._job.explain())
+        return self._run(lambda x: dict(x._result().explain()))
 
     def open(self) -> xr.Dataset:
-        return cast(xr.Dataset, self._job.open())
+        return self._run(lambda x: cast(xr.Dataset, x._result().open()))
 
     def __getattr__(self, name: str) -> Any:
         kind = self.__class__
@@ -420,14 +537,14 @@ class Unshaped(_Values):
         if name == "dt":
             return _TimeFields(self, self._job.dt)
         if name == "data_vars":
-            return {key: _of_job(each, ()) for key, each in self._job.data_vars.items()}
+            return {key: self[key] for key in self._job.data_vars}
         is_own = hasattr(type(self._job), name) or (kind is xr.Dataset and name in self._job)
         known = inspect.getattr_static(type(self._job) if is_own else kind, name, None)
         if inspect.isfunction(known):
             return partial(_method(name), self)
         if name == "values" or (known is not None and not is_own):
             return getattr(self._fetched(name), name)
-        return _of_job(getattr(self._job, name), ())
+        return self._part(operator.attrgetter(name))
 
     def __array__(self, *_: object, **__: object) -> Never:
         raise _without_shape(TypeError)
@@ -476,11 +593,13 @@ class UnshapedArray(Unshaped):
     def to_dataset(self, dim: Hashable = None, *, name: str | None = None, promote_attrs: bool = False) -> Any:
         if dim is not None:
             return self._fetched("to_dataset").to_dataset(dim, name=name, promote_attrs=promote_attrs)
-        return UnshapedDataset(self._job._dataset({name or self._job.name: self._job}))
+        return self._part(
+            operator.methodcaller("to_dataset", name=name), lambda job: job._dataset({name or job.name: job})
+        )
 
     def __getitem__(self, key: Any) -> Any:
-        snapshot = rows.OneSnapshot()
-        values, key = mapped(partial(_unspelled, "[]", snapshot), [self, key])
+        with one_version():
+            values, key = mapped(partial(_unspelled, "[]"), [self, key])
         return values[key]
 
 
@@ -488,7 +607,7 @@ class UnshapedDataset(Unshaped):
     __slots__ = ()
 
     def __getitem__(self, key: Any) -> Any:
-        return _of_job(self._job[key], ())
+        return self._part(operator.itemgetter(key))
 
     def __iter__(self) -> Iterator[Hashable]:
         yield from self._job
@@ -503,8 +622,16 @@ class UnshapedDataset(Unshaped):
 class GroupBy(_Operators):
     """Groups, windows or weights, to be reduced. It has the names of xarray's own such object."""
 
-    def __init__(self, grouped: Any, job: Any, values: Any = None, plain: Callable[[], Any] | None = None) -> None:
-        self._grouped, self._job, self._values, self._plain = grouped, job, values, plain or (lambda: grouped)
+    def __init__(
+        self,
+        grouped: Any,
+        recipe: Recipe,
+        values: Any,
+        plain: Callable[[], Any] | None = None,
+        premises: tuple[Node, ...] = (),
+    ) -> None:
+        self._grouped, self._recipe, self._values, self._plain = grouped, recipe, values, plain or (lambda: grouped)
+        self._job, self._premises = recipe.job, premises or _premises(values)
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -526,22 +653,22 @@ class GroupBy(_Operators):
     def _reduced(self, name: str, /, *arguments: Any, **options: Any) -> Any:
         if "weights" in options:
             return _method(name)(self, *arguments, **options)
-        job = refusal = None
-        try:
-            job = _called(name, self._job, *arguments, **options)
-        except (Refused, TypeError, AttributeError) as error:
-            refusal = error if isinstance(error, Refused) else None
-        if job is not None and groups.dimensions_left(self._grouped, name, arguments, options):
-            job = None
+        arguments, options = mapped(
+            lambda each: list(each) if isinstance(each, Iterator) else each, [arguments, options]
+        )
+        take = partial(_called, name)
+        recipe = Recipe.of_step(name, take, take, *mapped(_kept, [(self, *arguments), options]))
+        if groups.keeps_steps(self._grouped, name, arguments, options):
+            recipe = replace(recipe, spell=None)
             warnings.warn("As in xarray, this keeps every step. To pool each group's, name 'time' too.", stacklevel=2)
         try:
-            with graph.named(self._operation(name)):
+            with graph.named(self._operation(name)), one_version():
                 plain = in_xarray.reduced(_bare(self._values), self._grouped, self._plain, name, arguments, options)
         except in_xarray.ERRORS as error:
-            if job is None:
-                raise in_xarray.as_refusal(error, refusal).with_traceback(error.__traceback__) from None
-            return _of_job(job, ())
-        return _shaped(plain, job)
+            raise in_xarray.as_refusal(error, recipes.attempted(recipe)[1]).with_traceback(
+                error.__traceback__
+            ) from None
+        return _shaped(plain, recipe, is_of_labels=bool(recipe.origins) and not self._premises)
 
     def _operation(self, reduction: str) -> str:
         kind = type(self._grouped).__name__.removeprefix("DataArray").removeprefix("Dataset")
@@ -561,8 +688,11 @@ class GroupBy(_Operators):
 
 
 def stored(catalog: Catalog, name: str) -> Dataset:
-    plain, job = sources.stored(catalog, name)
-    return cast(Dataset, UnshapedDataset(job) if plain is None else _shaped(plain, job))
+    with one_version():
+        plain, job = sources.stored(catalog, name)
+        origin = Origin(partial(stored, catalog, name), name, catalog.newest(name))
+    recipe = Recipe.of_origin(origin, job)
+    return cast(Dataset, UnshapedDataset(job, recipe) if plain is None else _shaped(plain, recipe))
 
 
 def written(catalog: Catalog, query: Query) -> Dataset:
@@ -573,7 +703,7 @@ for _name in (*_BINARY, *_COMPARISONS, *_UNARY):
     setattr(_Operators, f"__{_name}__", _operator(_name))
 for _name in _BINARY:
     setattr(_Operators, f"__r{_name}__", _operator(_name, is_reflected=True))
-    setattr(_Operators, f"__i{_name}__", _operator(_name))
+    setattr(_Values, f"__i{_name}__", _operator_in_place(_name))
 for _name in _OWN:
     setattr(_Values, _name, wraps(getattr(Lazy, _name))(_method(_name)))
 for _kind, _plain in (Array, xr.DataArray), (Dataset, xr.Dataset):

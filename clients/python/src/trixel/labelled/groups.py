@@ -1,18 +1,23 @@
 """Reduces groups in one step, however many they are. xarray says which group each cell is in, unless that is lazy."""
 
 from collections.abc import Hashable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 import xarray as xr
+from xarray.core.groupby import GroupBy
 from xarray.core.resample import Resample
-from xarray.groupers import BinGrouper, Grouper, UniqueGrouper
+from xarray.groupers import BinGrouper, Grouper, TimeResampler, UniqueGrouper
 
+from trixel.errors import Refused
 from trixel.labelled.methods import node_of, reduced_variable
 from trixel.lazy import cellwise, graph
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Key
+from trixel.query.frames import CYCLES
+from trixel.query.grouping import period_named
 
 REDUCTIONS = ("count", "sum", "mean", "min", "max", "var", "std", "median", "quantile", "any", "all", "first", "last")
 _MAX_CLASSES = 100_000
@@ -23,6 +28,7 @@ class Grouping(NamedTuple):
 
     labels: xr.Variable
     codes: xr.Variable
+    period: str | None = None
 
     @property
     def name(self) -> Hashable:
@@ -33,8 +39,17 @@ def of_xarray(groups: Any) -> list[Grouping]:
     found = []
     for each in groups.groupers:
         name = each.codes.dims[0] if isinstance(groups, Resample) else each.name
-        found.append(Grouping(xr.Variable([name], each.full_index, each.unique_coord.attrs), each.codes.variable))
+        labels = xr.Variable([name], each.full_index, each.unique_coord.attrs)
+        found.append(Grouping(labels, each.codes.variable, _period(name, each.grouper)))
     return found
+
+
+def _period(name: Hashable, grouper: Grouper) -> str | None:
+    """A job's `group.time` that may have the same groups."""
+    if isinstance(grouper, TimeResampler):
+        with suppress(Refused):
+            return period_named(str(grouper.freq))
+    return next((cycle.dimension for cycle in CYCLES.values() if cycle.name == name), None)
 
 
 class LazyGroups(NamedTuple):
@@ -121,7 +136,9 @@ def _numbered(codes: xr.Variable, held: Any) -> xr.Variable:
 
 
 def _keys(groupings: list[Grouping], sizes: Mapping[Any, int]) -> dict[Hashable, Key]:
-    return {each.name: Key(node_of(each.codes.set_dims(dict(sizes))), each.labels.size) for each in groupings}
+    return {
+        each.name: Key(node_of(each.codes.set_dims(dict(sizes))), each.labels.size, each.period) for each in groupings
+    }
 
 
 def _cells_in(groupings: list[Grouping]) -> xr.Variable:
@@ -134,13 +151,13 @@ def _cells_in(groupings: list[Grouping]) -> xr.Variable:
     return counts
 
 
-def dimensions_left(groups: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> list[Hashable]:
-    """Those of the keys that a reduction does not name. xarray keeps them, where a job would pool them all the same."""
+def keeps_steps(groups: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> bool:
+    """Whether a reduction of groups in time does not name `time`. xarray keeps it, where a job would pool it anyway."""
     options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
-    if (dim := options.get("dim")) is None or dim is ...:
-        return []
-    named = [dim] if isinstance(dim, str) else dim
-    return [each for grouping in of_xarray(groups) for each in grouping.codes.dims if each not in named]
+    if (dim := options.get("dim")) is None or dim is ... or not isinstance(groups, GroupBy):
+        return False
+    is_in_time = any("time" in grouping.codes.dims for grouping in of_xarray(groups))
+    return is_in_time and "time" not in ([dim] if isinstance(dim, str) else dim)
 
 
 def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:

@@ -15,7 +15,8 @@ import xarray as xr
 
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.api.groups import By
-from trixel.errors import Refused, bad_job
+from trixel.catalog import Catalog
+from trixel.errors import Refused
 from trixel.labelled.in_xarray import mapped
 from trixel.labelled.sources import dimensions_of, nodes_in
 from trixel.query import logic
@@ -36,8 +37,12 @@ class Origin:
     """A dataset, as `take` gives it. It `is_measured` once the user has been told how many steps something of it has."""
 
     take: Callable[[], Any]
-    is_outdated: Callable[[], bool]
+    name: str
+    catalog: Catalog
     is_measured: bool = False
+
+    def is_outdated(self) -> bool:
+        return self.catalog.newest(self.name).version != self.catalog.version
 
 
 @dataclass(frozen=True, eq=False)
@@ -59,6 +64,10 @@ class Recipe:
     @classmethod
     def of_origin(cls, origin: Origin, job: Any) -> Recipe:
         return cls("store", origin.take, None, (), {}, frozenset([origin]), job)
+
+    @classmethod
+    def of_job(cls, job: Any, take: Callable[[Any], Any]) -> Recipe:
+        return cls("a job", take, None, (job,), {}, frozenset(), job)
 
     @classmethod
     def of_step(cls, name: str, take: Callable[..., Any], spell: Any, arguments: Any, options: Any) -> Recipe:
@@ -107,16 +116,17 @@ def rebuilt(recipe: Recipe | None) -> Any:
 
 def translated(recipe: Recipe | None) -> Any:
     """Its job's values or groups. None unless a job has each step, and gives the same kind of variables after each."""
+    return recipe and attempted(recipe)[0]
+
+
+def attempted(recipe: Recipe) -> tuple[Any, Refused | None]:
+    """Its translation; or else why a job refuses it, if that may help the user."""
     try:
-        return recipe and _replayed(recipe, _spelled, lambda step: step.job)
+        return _replayed(recipe, _spelled, lambda step: step.job), None
     except (Refused, TypeError, AttributeError) as error:
-        if not is_unspellable(error):
+        if getattr(error, "code", "BAD_JOB") not in ("BAD_JOB", "BAD_ARGUMENT", "LIMIT_EXCEEDED"):
             raise
-        return None
-
-
-def is_unspellable(error: Exception) -> bool:
-    return getattr(error, "code", "BAD_JOB") in ("BAD_JOB", "BAD_ARGUMENT", "LIMIT_EXCEEDED")
+        return None, error if type(error) is Refused else None
 
 
 def is_foreign(x: Any) -> bool:
@@ -128,16 +138,16 @@ def _spelled(step: Recipe, arguments: Any, options: Any) -> Any:
     operands: list[Any] = []
     mapped(operands.append, [arguments, options])
     if not step.spell or any(map(is_foreign, operands)):
-        raise bad_job(f"A job has no {step.name}.")
+        raise TypeError(f"A job has no {step.name}.")
     if step.name in _OF_CONDITIONS:
         given: list[Any] = []
         mapped(given.append, [step.arguments, step.options])
         for own, job in zip(given, operands, strict=True):
             if isinstance(own, Recipe) and own.kinds and not _are_conditions_alike(job, own.kinds):
-                raise bad_job("Conditions with gaps are numbers in xarray.")
+                raise TypeError("Conditions with gaps are numbers in xarray.")
     job = step.spell(*arguments, **options)
     if step.kinds is not None and not _fits(job, step.kinds):
-        raise bad_job(f"A job's {step.name} is not xarray's.")
+        raise TypeError(f"A job's {step.name} is not xarray's.")
     return job
 
 

@@ -5,7 +5,7 @@ Stored variables are read as they are. Formulas and partners come from a job in 
 
 import re
 from dataclasses import replace
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import xarray as xr
@@ -13,7 +13,7 @@ import xarray as xr
 from trixel import cells
 from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray
-from trixel.catalog import Catalog, Description, PinnedCoverage
+from trixel.catalog import Description, PinnedCoverage
 from trixel.cells.axes import ATTRIBUTES, dates_of
 from trixel.cells.positions import degrees_east
 from trixel.errors import Refused
@@ -22,7 +22,7 @@ from trixel.query import compiler, grouping, limits, logic
 from trixel.query.area import MICRO, TURN
 from trixel.query.expression import Expression, Level, Number, all_levels, walk
 from trixel.query.formulas import unused
-from trixel.query.frames import MAP, ROW, Cells, Shape, Stored, Variable
+from trixel.query.frames import MAP, ROW, Cells, Grid, Reduction, Shape, Stage, Stored, Variable
 from trixel.query.model import Query
 from trixel.times import DAY
 
@@ -31,10 +31,28 @@ _SIZE = re.compile(
 )
 
 
+def is_of_stored_cells(job: Lazy[Any]) -> bool:
+    return isinstance(frame := job._query.frame, Cells) and isinstance(frame.source, Stored)
+
+
+def _copies_cells(job: Lazy[Any]) -> bool:
+    """Whether it lies on a stage that has a group for each stored cell."""
+    source = job._query.on_cells()[0].source
+    while isinstance(source, Stage) and isinstance(stage := source.reduction, Reduction):
+        source = stage.cells.source
+        if (stage.time, stage.space, stage.keep) != ("step" if source.shape.has_time else None, Grid(source), None):
+            return False
+    return isinstance(source, Stored)
+
+
 def fetched(job: Lazy[Any], lacking: str | None, max_bytes: int) -> xr.DataArray | xr.Dataset:
     """Unless the nodes are `lacking` an operation, the cells are themselves the answer."""
+    if not (is_of_stored_cells(job) or (lacking and isinstance(job._query.frame, Cells) and _copies_cells(job))):
+        return cast(xr.DataArray | xr.Dataset, job.compute(max_bytes=max_bytes))  # type: ignore[attr-defined]
     limit = job._catalog.max_cell_bytes if lacking else max_bytes
     try:
+        if not is_of_stored_cells(job):
+            return cast(xr.DataArray | xr.Dataset, job.compute(max_bytes=max(1, limit)))  # type: ignore[attr-defined]
         is_plain = all(map(_is_stored, job._query.entries.values()))
         return _like(job, _stored(job, limit) if is_plain else _computed(job, job._query, limit))
     except Refused as error:
@@ -46,22 +64,6 @@ def fetched(job: Lazy[Any], lacking: str | None, max_bytes: int) -> xr.DataArray
             f" and max_cell_bytes is {limit:,}."
             " Select fewer cells, reduce them first, or give tx.connect a larger max_cell_bytes.",
         ) from None
-
-
-class OneSnapshot:
-    """Operands that are fetched one by one are then paired by position, so they must be of the same version."""
-
-    def __init__(self) -> None:
-        self._pinned: dict[Catalog, Catalog] = {}
-
-    def of(self, job: Lazy[Any]) -> Lazy[Any]:
-        frame, catalog = job._query.frame, job._catalog
-        if not (isinstance(frame, Cells) and isinstance(frame.source, Stored)):
-            return job
-        if catalog not in self._pinned:
-            (coverage := PinnedCoverage(catalog)).described(frame.source)
-            self._pinned[catalog] = coverage.catalog
-        return type(job)(self._pinned[catalog], job._query)
 
 
 def passing(job: Lazy[Any], condition: Lazy[Any], max_bytes: int) -> xr.DataArray | xr.Dataset:

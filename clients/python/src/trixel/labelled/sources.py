@@ -1,7 +1,6 @@
 """Makes plain xarray objects, with lazy values, of stored datasets and of queries."""
 
-from collections.abc import Hashable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cache, cached_property, partial
 from typing import Any
 
@@ -10,18 +9,16 @@ import xarray as xr
 
 from trixel import cells, saves, times
 from trixel.api import views
-from trixel.api.arrays import Lazy, QueryArray, QueryDataset
+from trixel.api.arrays import Lazy, QueryDataset
 from trixel.catalog import Catalog, Description, PinnedCoverage
 from trixel.cells.axes import microdegrees
-from trixel.labelled import spellings
-from trixel.lazy import graph, plans
+from trixel.lazy import graph
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Index, Node, Values
 from trixel.lazy.places import CURVED, Placed, Source, eastward, wrapped
-from trixel.query import logic
 from trixel.query.area import MICRO
 from trixel.query.expression import open_levels
-from trixel.query.frames import CYCLES, MAP, Cells, Stored, public_name
+from trixel.query.frames import CYCLES, MAP, public_name
 from trixel.query.model import Query
 
 
@@ -47,7 +44,7 @@ def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset
     plain = plain.rename(
         {each: public_name(each) for each in CYCLES if each in plain.dims and public_name(each) not in plain}
     )
-    if {*plain.data_vars} != {*job} or {*plain.dims} != spellings.dimensions_of(job):
+    if {*plain.data_vars} != {*job} or {*plain.dims} != dimensions_of(job):
         return None, job
     opened = _Opened(pinned, description, plain)
     variables = {}
@@ -133,42 +130,6 @@ def _placed(query: Query, like: xr.DataArray, may_move: bool) -> Placed:
     return Placed(query, labels, domain, may_move=may_move)
 
 
-def on_cells_of(job: Lazy[Any], like: xr.DataArray | xr.Dataset) -> xr.DataArray | xr.Dataset | None:
-    """Values that only a job can give, such as a match, under the labels of others on the same stored cells."""
-    query, sources = job._query, plans.sources_of(*nodes_in(like))
-    grid = {*["time"] * query.shape.has_time, *query.shape.space}
-    if query.shape.is_curvilinear or not (sources and grid <= {*like.coords} and all(like[name].size for name in grid)):
-        return None
-    pinned = job._catalog if job._catalog.snapshot else replace(job._catalog, snapshot=_newest(job._catalog, query))
-    levels = views.level_coordinates(job._catalog, query)
-    coords: dict[Hashable, Any] = {name: like[name].variable for name in like.coords if name in grid}
-    variables = {}
-    for name, entry in query.entries.items():
-        own = replace(query, entries={name: entry})
-        array = QueryArray(job._catalog, own)
-        coords |= {each: levels[each] for each in own.levels()}
-        labels = {each: value for each, value in coords.items() if each in grid or each in own.levels()}
-        blank = xr.DataArray(
-            np.broadcast_to(np.nan, [labels[each].size for each in own.dimensions()]), labels, own.dimensions()
-        )
-        placed = _placed(own, blank, any(each.placed and each.placed.may_move for each in sources))
-        source = Source(blank.shape, blank.dtype, pinned, placed, sources[0].name, job._catalog.snapshot is not None)
-        values = Deferred(graph.whole(source))
-        is_test = logic.is_boolean(entry)
-        variables[name] = xr.DataArray(
-            values.astype(bool) if is_test else values, labels, blank.dims, name, array.attrs
-        )
-    return next(iter(variables.values())) if isinstance(job, QueryArray) else xr.Dataset(variables)
-
-
-def _newest(catalog: Catalog, query: Query) -> str:
-    assert isinstance(query.frame, Cells) and isinstance(query.frame.source, Stored)
-    (coverage := PinnedCoverage(catalog)).described(query.frame.source)
-    return str(coverage.catalog.snapshot)
-
-
-def may_move(value: xr.DataArray | xr.Dataset) -> bool:
-    """Whether its steps are means or sums that are stamped at their end."""
-    return "time" in value.dims and any(
-        each.placed and each.placed.may_move for each in plans.sources_of(*nodes_in(value))
-    )
+def dimensions_of(job: Lazy[Any]) -> set[str]:
+    """By xarray's names."""
+    return {CURVED.get(name, name) if job._query.shape.is_curvilinear else name for name in job.dims}

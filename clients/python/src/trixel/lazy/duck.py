@@ -13,14 +13,39 @@ from xarray.core.indexing import ExplicitlyIndexed, IndexCallable
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint, list_chunkmanagers
 
 from trixel.lazy import cellwise, evaluation, functions, graph, moves, plans
-from trixel.lazy.graph import Node, Opaque, Values
+from trixel.lazy.graph import Node, Opaque, Values, View
+from trixel.lazy.places import Source
 
 
 class Deferred(NDArrayOperatorsMixin):
-    """To xarray it is a chunked array of one chunk, so nothing is computed before `compute` or `values`."""
+    """To xarray it is a chunked array of one chunk, so nothing is computed before `compute` or `values`.
+
+    As in numpy, a slice shares its values with the whole. As with a file, one of stored cells does not.
+    """
+
+    # The array that `values` last gave, and its digest.
+    lent: tuple[Values, int] | None = None
+    _whole: tuple[Deferred, Any, Node] | None = None
 
     def __init__(self, node: Node) -> None:
-        self.node = node
+        self._node = node
+
+    @property
+    def node(self) -> Node:
+        if self._whole and (now := self._whole[0].node) is not self._whole[2]:
+            self._node, self._whole = moves.indexed(now, self._whole[1]), (*self._whole[:2], now)
+        return self._node
+
+    @node.setter
+    def node(self, node: Node) -> None:
+        self._node, self.lent = node, None
+        if self._whole:
+            whole, key, _ = self._whole
+            whole[key] = Deferred(node)
+            self._whole = whole, key, whole.node
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.node,)
 
     shape = property(lambda self: self.node.shape)
     dtype = property(lambda self: self.node.dtype)
@@ -58,7 +83,16 @@ class Deferred(NDArrayOperatorsMixin):
         return _at_once(function, arguments, options)
 
     def __getitem__(self, key: Any) -> Deferred:
-        return Deferred(moves.indexed(self.node, _recorded(key if isinstance(key, tuple) else (key,))))
+        key, node = key if isinstance(key, tuple) else (key,), self.node
+        part = Deferred(moves.indexed(node, _recorded(key)))
+        is_stored = isinstance(node, View) and isinstance(node.source, Source) and node.source.fetch
+        if (
+            part.ndim
+            and not is_stored
+            and all(each is ... or isinstance(each, slice | int | np.integer) for each in key)
+        ):
+            part._whole = self, key, node
+        return part
 
     def __setitem__(self, key: Any, value: Any) -> None:
         key = _replaced(key, np.asarray)
