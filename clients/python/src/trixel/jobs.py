@@ -15,10 +15,11 @@ import xarray as xr
 
 from trixel import period_notes, saves
 from trixel.catalog import Catalog, PinnedCoverage
+from trixel.cells.axes import as_in_file
 from trixel.errors import CoverageWarning, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler, infinities
-from trixel.query.as_in_xarray import finish_of
+from trixel.query.as_in_xarray import finish_of, grid_of
 from trixel.query.model import Query
 from trixel.query.regions import Regions
 from trixel.query.written import ParsedJob, features_of, groups_of
@@ -192,6 +193,12 @@ def _texts(job: dict[str, Any]) -> tuple[str, str]:
     return text.replace(largest, '"regions.geojson"'), largest
 
 
+def _as_in_xarray(query: Query, coverage: PinnedCoverage) -> Finish:
+    finish, grid = finish_of(query, coverage), grid_of(query)
+    description = grid and coverage.described(grid)
+    return lambda result: as_in_file(finish.applied(result), description) if description else finish.applied(result)
+
+
 class Submission:
     """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
 
@@ -203,7 +210,7 @@ class Submission:
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)
         self.job: dict[str, Any] = compiled | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
-        self._finish = finish or (None if saved else finish_of(query, coverage).applied)
+        self._finish = finish or (None if saved else _as_in_xarray(query, coverage))
         self._request = coverage.catalog.submission(generations)
         if (
             isinstance(job := query.frame, ParsedJob)

@@ -65,3 +65,17 @@ def axes_of(description: Description) -> tuple[Axes, dict[str, xr.Variable]]:
             )
         coordinates[name] = xr.Variable(name, labels, ATTRIBUTES[name])
     return Axes(latitudes, longitudes, orders), coordinates
+
+
+def as_in_file(result: xr.Dataset, grid: Description) -> xr.Dataset:
+    """A job's result on a dataset's grid, with the file's own labels in place of those that it has rounded or wrapped."""
+    if grid.shape.is_curvilinear and "lon" in result.coords:
+        east = degrees_east(microdegrees(result.lon.fillna(0)), grid.shape.first_longitude)
+        return result.assign_coords(lon=result.lon.variable.copy(data=east).where(result.lon.variable.notnull()))
+    for name, axis in axes_of(grid)[1].items() if grid.shape.axes else ():
+        if name in result.indexes:
+            places = pd.Index(microdegrees(axis) % TURN).get_indexer(pd.Index(microdegrees(result[name]) % TURN))
+            is_rounded = (places >= 0).all() and (abs(axis.values[places] - result[name].values) < 1).all()
+            if is_rounded:
+                result = result.assign_coords({name: result[name].variable.copy(data=axis.values[places])})
+    return result

@@ -12,7 +12,7 @@ from xarray.computation.weighted import Weighted
 from xarray.core.groupby import GroupBy
 
 from trixel.errors import Error, Refused, bad_job
-from trixel.labelled import groups, methods, pairing, selections, sources
+from trixel.labelled import groups, methods, pairing, premises, selections, sources
 from trixel.lazy.duck import Deferred
 from trixel.lazy.moves import LazyMaskError
 
@@ -29,7 +29,10 @@ def mapped(change: Callable[[Any], Any], value: Any) -> Any:
 
 
 def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any]) -> Any:
-    arguments, options = _with_paired_labels(name, arguments, options)
+    return premises.noted(lambda: _taken(name, take, *_with_paired_labels(name, arguments, options)))
+
+
+def _taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any]) -> Any:
     if any(isinstance(each, GroupBy) for each in arguments):
         # In arithmetic on chunked groups, xarray would give the other operand to Dask.
         arguments = [_deferred(each) for each in arguments]
@@ -124,6 +127,14 @@ def reduced(
     x: Any, grouped: Any, plain: Callable[[], Any], name: str, arguments: Sequence[Any], options: dict[str, Any]
 ) -> Any:
     """`grouped` is xarray's groups or windows of `x`, or `LazyGroups`, of which `plain` gives xarray's."""
+    # It has the premises of its keys.
+    x = grouped._original_obj if isinstance(grouped, GroupBy) else x
+    return premises.noted(lambda: _reduced(x, grouped, plain, name, arguments, options))
+
+
+def _reduced(
+    x: Any, grouped: Any, plain: Callable[[], Any], name: str, arguments: Sequence[Any], options: dict[str, Any]
+) -> Any:
     if isinstance(grouped, groups.LazyGroups) or (isinstance(grouped, GroupBy) and sources.nodes_in(x)):
         groupings = grouped.groupings if isinstance(grouped, groups.LazyGroups) else groups.of_xarray(grouped)
         if (result := groups.reduced(x, groupings, name, arguments, options)) is not NotImplemented:

@@ -126,7 +126,7 @@ def _in_jobs_terms(plain: Any, name: str) -> Values | None:
             times.millis_of(own).astype(float) if all(isinstance(each, times.DATE_TYPES[1:]) for each in own) else None
         )
     if name in MAP:
-        degrees = microdegrees(own) if own.dtype.kind in "iuf" else None
+        degrees: Values | None = microdegrees(own) if own.dtype.kind in "iuf" else None
         return wrapped(degrees) if name == "lon" and degrees is not None else degrees
     for source in plans.sources_of(*nodes_in(plain)):
         if source.placed and (level := source.placed.query.levels().get(name)):

@@ -9,8 +9,9 @@ import xarray as xr
 
 from trixel.cells.axes import microdegrees
 from trixel.labels import Meaning
+from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Values
-from trixel.lazy.places import positions_in
+from trixel.lazy.places import limited, positions_in
 from trixel.query.area import TURN
 from trixel.query.frames import MAP
 
@@ -28,14 +29,26 @@ def selected(x: Any, labels: Mapping[Hashable, Any]) -> tuple[Any, dict[Hashable
             rest[name] = _as_amounts(x[name], label)
         elif not isinstance(label, slice):
             rest[name] = _as_on_axis(x[name], label)
-        elif (positions := _between(x[name], label)) is not None:
-            x = x.isel({name: positions})
+        elif found := _between(x[name], label):
+            positions, low, high = found
+            x = _limited(x.isel({name: positions}), str(name), low, high)
             del rest[name]
     return x, rest
 
 
-def _between(axis: xr.DataArray, label: slice) -> Values | None:
-    """None if xarray's own meaning stands."""
+def _limited(x: Any, name: str, low: int | None, high: int | None) -> Any:
+    def data(each: xr.Variable) -> Any:
+        if name not in each.dims or not isinstance(each._data, Deferred):
+            return each._data
+        return Deferred(limited(each._data.node, each.dims.index(name), name, low, high))
+
+    if isinstance(x, xr.Dataset):
+        return x.copy(data={key: data(each) for key, each in x.data_vars.variables.items()})
+    return x.copy(deep=False, data=data(x.variable))
+
+
+def _between(axis: xr.DataArray, label: slice) -> tuple[Values, int | None, int | None] | None:
+    """The positions, and the ends as they run north or east. None if xarray's own meaning stands."""
     ends = [each if each is None else np.asarray(each)[()] for each in (label.start, label.stop)]
     if label.step is not None or not all(
         each is None or (isinstance(each, Real) and np.isfinite(each)) for each in ends
@@ -47,23 +60,28 @@ def _between(axis: xr.DataArray, label: slice) -> Values | None:
     is_circular = axis.name == "lon" and np.ptp(own) < TURN
     if not (is_ordered or is_circular):
         return None
-    start, stop = (own[at] if each is None else _end(each, axis) for at, each in zip((0, -1), ends, strict=True))
-    is_open = any(each is None for each in ends)
-    if is_ordered and (is_open or not is_circular):
-        low, high = (stop, start) if (is_falling if is_open else start > stop) else (start, stop)
-        return np.flatnonzero((low <= own) & (own <= high))
+    start, stop = (None if each is None else _end(each, axis) for each in ends)
+    if start is None or stop is None:
+        if is_ordered:
+            low, high = (stop, start) if is_falling else (start, stop)
+            is_inside = (own >= (-np.inf if low is None else low)) & (own <= (np.inf if high is None else high))
+            return np.flatnonzero(is_inside), low, high
+        start, stop = int(own[0]) if start is None else start, int(own[-1]) if stop is None else stop
+    if not is_circular:
+        low, high = sorted((start, stop))
+        return np.flatnonzero((low <= own) & (own <= high)), low, high
     west, east = (stop, start) if is_falling and start > stop else (start, stop)
     if east - west >= TURN:
-        return np.arange(len(own))
+        return np.arange(len(own)), west, east
     eastward = (own - west) % TURN
     inside = np.flatnonzero(eastward <= (east - west) % TURN)
-    return inside[np.argsort(-eastward[inside] if is_falling else eastward[inside])]
+    return inside[np.argsort(-eastward[inside] if is_falling else eastward[inside])], west, east
 
 
-def _end(label: Any, axis: xr.DataArray) -> float:
+def _end(label: Any, axis: xr.DataArray) -> int:
     """A number that is one of a float32 axis's labels stands for that."""
     narrow = np.float32(label)
-    return float(microdegrees(narrow if axis.dtype == np.float32 and narrow in axis.values else label))
+    return int(microdegrees(narrow if axis.dtype == np.float32 and narrow in axis.values else label))
 
 
 def _as_on_axis(axis: xr.DataArray, label: Any) -> Any:

@@ -1,7 +1,7 @@
 """Computes a graph: on the nodes as far as they can, and the rest with numpy, all at one snapshot."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
@@ -10,7 +10,7 @@ import numpy as np
 import xarray as xr
 
 from trixel import times
-from trixel.catalog import Catalog, PinnedCoverage
+from trixel.catalog import Catalog, PinnedCoverage, one_version
 from trixel.errors import Refused
 from trixel.jobs import MAX_BYTES, as_in_numpy
 from trixel.lazy import graph, in_numpy
@@ -33,8 +33,13 @@ class Run:
 
 
 run: ContextVar[Run | None] = ContextVar("run", default=None)
+# It is told the roots, what the nodes were lacking, the snapshot and the values, whenever some have been computed.
+on_read: ContextVar[Callable[[Sequence[Node], str | None, Catalog, list[Values]], None] | None] = ContextVar(
+    "on_read", default=None
+)
 
 
+@one_version()
 def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
     current, refused = run.get() or Run(), frozenset[Node]()
     if (needed := sum(each.size * each.dtype.itemsize for each in roots)) > current.max_bytes and not (
@@ -69,7 +74,10 @@ def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
             known[view] = in_numpy.picked(values, tuple(index), len(view.shape)) if fetch.is_block else values
     if plan.catalog and not current.attributes:
         current.attributes.append({"snapshot": plan.catalog.version})
-    return in_numpy.values_of(roots, known)
+    found = in_numpy.values_of(roots, known)
+    if plan.catalog and (tell := on_read.get()):
+        tell(roots, lacking, plan.catalog, found)
+    return found
 
 
 def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Values:

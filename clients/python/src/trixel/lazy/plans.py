@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from trixel.catalog import Catalog, PinnedCoverage
+from trixel.catalog import Catalog, PinnedCoverage, one_version
 from trixel.errors import Refused, bad_job
 from trixel.lazy import graph
 from trixel.lazy.fusion import scan_of
@@ -16,6 +16,7 @@ from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import Placed, Source, used
 from trixel.query.expression import Aggregate
 from trixel.query.model import Query
+from trixel.times import DAY
 from trixel.versions import outdated
 
 # Reduced values up to this many are finished here, which is quicker than a stage.
@@ -36,6 +37,7 @@ def origin_of(node: Node) -> str:
     return "".join(each if each.isprintable() else " " for each in text)
 
 
+@one_version()
 def catalog_of(*roots: Node) -> Catalog | None:
     """At the newest version, unless the sources are of a view. It is refused if the graph does not hold there."""
     if not (sources := sources_of(*roots)):
@@ -80,16 +82,19 @@ def _span(view: View, shown: Values) -> tuple[float, float]:
     """The times at which a new step might have been selected too: up to the next that were not, or a slice's ends."""
     assert isinstance(view.source, Source) and view.source.placed
     stamps = used(view.source.placed.seen_by(view).labels["time"]) if view.size else np.zeros(0)
-    start, end = -np.inf, np.inf
-    for name, low, high in getattr(view, "slices", ()):
-        if name == "time":
-            start, end = start if low is None else max(start, low), end if high is None else min(end, high)
+    slices = [each for each in view.slices if each.name == "time"]
+    start = max((each.low for each in slices if each.low is not None), default=-np.inf)
+    end = min((each.high for each in slices if each.high is not None), default=np.inf)
+    # A step that is stamped at its end may lie after the slice that takes it.
+    end += 2 * DAY * view.source.placed.may_move
     if not len(stamps):
         return start, end
     first, last = stamps[0], stamps[-1]
+    # A slice of periods or of shifted steps does not bound the stored ones.
+    start, end = start if start <= first else -np.inf, end if last < end else np.inf
     start = max(start, (shown[shown < first] + 1.0).max(initial=-np.inf))
     end = min(end, shown[shown > last].astype(float).min(initial=np.inf))
-    return min(start, first), max(end, last + 1)
+    return start, end
 
 
 class Fetch(NamedTuple):

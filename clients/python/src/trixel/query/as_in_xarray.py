@@ -11,7 +11,7 @@ from trixel.query import cycles, longitudes
 from trixel.query.area import MICRO, TURN
 from trixel.query.compiler import named_entries
 from trixel.query.expression import Level, all_levels
-from trixel.query.frames import Cells, Grid, Reduction, Stage, public_name
+from trixel.query.frames import Cells, Grid, Reduction, Stage, Stored, public_name
 from trixel.query.grouping import as_reduction
 from trixel.query.limits import Coverage
 from trixel.query.model import Query
@@ -26,6 +26,8 @@ class Finish(NamedTuple):
     is_noleap: bool = False
     # A grid's own longitudes are labelled as in its file, eastward from this one.
     first_longitude: int | None = None
+    # Dimensions whose file had no coordinate.
+    counted: tuple[str, ...] = ()
 
     def applied(self, result: xr.Dataset) -> xr.Dataset:
         result = result.sel({name: each for name, each in self.members.items() if name in result.dims})
@@ -35,6 +37,7 @@ class Finish(NamedTuple):
             result = _labelled_from(result, self.first_longitude)
         for name, dimensions in self.lacking.items():
             result[name] = result[name].isel(dict.fromkeys(dimensions, 0), drop=True)
+        result = result.drop_vars(self.counted, errors="ignore")
         return result.assign_coords({name: each for name, each in self.scalars.items() if name not in result.variables})
 
 
@@ -75,7 +78,18 @@ def finish_of(query: Query, coverage: Coverage) -> Finish:
     shape = frame.shape
     is_labelled = isinstance(frame.space, Grid) and shape.axes and shape.first_longitude is not None
     first = longitudes.first_label(query.on_cells()[0], coverage) if is_labelled else None
-    return Finish(members, lacking, _single_labels(frame), shape.has_time and shape.is_noleap, first)
+    counted = tuple(name for name, level in levels.items() if level.meaning.index == "none")
+    return Finish(members, lacking, _single_labels(frame), shape.has_time and shape.is_noleap, first, counted)
+
+
+def grid_of(query: Query) -> Stored | None:
+    """The dataset on whose cells its result lies."""
+    frame: object = as_reduction(query).frame
+    while isinstance(frame, Reduction) and isinstance(frame.space, Grid):
+        if isinstance(source := frame.space.source, Stored):
+            return source
+        frame = source.reduction
+    return None
 
 
 def levels_of(query: Query, coverage: Coverage) -> dict[str, Level]:
