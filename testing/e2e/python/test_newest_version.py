@@ -80,9 +80,8 @@ def test_values_that_a_step_has_read_must_still_hold(store, name, step):
         x.compute()
 
 
-def test_cells_open_again_once_their_export_has_expired(federation):
-    cluster = federation(1, 1).cluster
-    cluster.run("retention", keep_jobs="1s")
+def test_cells_open_again_once_their_export_has_expired(cluster):
+    cluster.json("retention", keep_jobs="1s")
     with tx.connect(cluster.env()["TRIXEL_URL"], cluster.env()["TRIXEL_TOKEN"]) as store:
         store.ingest("days", OLD, create=True)
         held = store.cells("days").v

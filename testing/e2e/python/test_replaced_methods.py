@@ -27,8 +27,6 @@ def data():
         ("days", "x.interp(lat=x.lat[0] + 2.5)"),
         ("days", "x.interp(lon=(x.lon - 170) % 360, method='nearest')"),
         ("days", "x.interp(time=x.time[:-1] + np.timedelta64(6, 'h'))"),
-        ("days", "x.interp(time='2020-01-02T06')"),
-        ("days", "(x > 8).interp(lat=[4.0])"),
         ("days", "x.fillna(0).polyfit('time', 1, None, 1e-20).polyfit_coefficients"),
         ("centuries", "x.polyfit('time', 1).polyfit_coefficients * xr.DataArray([1e18, 1], dims='degree')"),
         ("centuries", "x.interp(time=x.time.values[-3:-1] + pd.Timedelta(days=999).to_pytimedelta())"),

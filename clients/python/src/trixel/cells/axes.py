@@ -68,7 +68,7 @@ def axes_of(description: Description) -> tuple[Axes, dict[str, xr.Variable]]:
 
 
 def as_in_file(result: xr.Dataset, grid: Description) -> xr.Dataset:
-    """A job's result on a dataset's grid, with the file's own labels in place of those that it has rounded or wrapped."""
+    """A job's result on a dataset's grid, with the file's own labels in place of rounded or wrapped ones."""
     if grid.shape.is_curvilinear and "lon" in result.coords:
         east = degrees_east(microdegrees(result.lon.fillna(0)), grid.shape.first_longitude)
         return result.assign_coords(lon=result.lon.variable.copy(data=east).where(result.lon.variable.notnull()))

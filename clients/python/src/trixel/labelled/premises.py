@@ -5,6 +5,7 @@ At a newer version they are read again. If they differ, the result would be righ
 
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 from hashlib import blake2b
 from typing import Any
 
@@ -85,10 +86,15 @@ def _marked(root: Node, premises: list[_Premise], done: dict[Node, Node]) -> Nod
     return done[root]
 
 
+def _check_all(checks: list[Callable[[Catalog], object]], catalog: Catalog) -> None:
+    for check in checks:
+        check(catalog)
+
+
 def _on_inputs(node: Node, premises: list[_Premise], done: dict[Node, Node]) -> Node:
     match node:
-        case Source(check=own):
-            return replace(node, check=lambda catalog: [own(catalog), *(each.check(catalog) for each in premises)])
+        case Source():
+            return replace(node, check=partial(_check_all, [node.check, *(each.check for each in premises)]))
         case View():
             return replace(node, source=done[node.source])
         case Reduced():
