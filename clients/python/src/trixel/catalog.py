@@ -147,7 +147,7 @@ class Description:
             found["resolution"] = {"km": millimetres / 1e6}
         if self.message.HasField("times"):
             found |= {"start": times.iso(covered.start, calendar), "end": times.iso(covered.end - 1, calendar)}
-            found["calendar"] = calendar
+            found["calendar"] = "noleap" if self.shape.is_noleap else calendar
         if coverage.time_step:
             found |= {"time_step": coverage.time_step, "gap_count": coverage.gap_count}
             found["gaps"] = [(times.iso(gap.after, calendar), times.iso(gap.before, calendar)) for gap in coverage.gaps]

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xarray as xr
 
-from trixel import saves
+from trixel import bounds_notes, saves
 from trixel.catalog import Catalog, Description
 from trixel.cells import swaths
 from trixel.cells.axes import ATTRIBUTES, DESCENDING_AXES, axes_of, dates_of
@@ -111,6 +111,8 @@ def _grid(
     if steps is not None:
         coordinates = {"time": xr.Variable("time", dates_of(steps, shape), {"standard_name": "time"})} | coordinates
         time = {"time": _VALUES_A_CHUNK // math.prod(sides.values()) // 32 * 32}
+    for key in coordinates.keys() - ({*ATTRIBUTES} if shape.is_curvilinear else set()):
+        coordinates[key].attrs |= bounds_notes.note(description.message, key)
     data = {}
     for key, each in variables.items():
         reader = GridReader(export, steps, each.first_layer, each.lengths, positions)
