@@ -12,6 +12,9 @@ from trixel.query import limits
 from trixel.query.expression import Expression
 from trixel.query.frames import Cells, Reduction, Source, Stored
 
+# The key of a `Clock` in the encoding of a time coordinate.
+END_STAMPS = "trixel_end_stamps"
+
 
 @dataclass(frozen=True, eq=False)
 class Clock:
@@ -25,6 +28,13 @@ class Clock:
         """For these variables. With none, the steps move if those of any variable do."""
         stamps, times = dataset.steps(), dataset.steps(read or dataset.message.coverage.moved_variables)
         return cls(stamps[stamps != times], times[stamps != times])
+
+    @classmethod
+    def joined(cls, clocks: Collection["Clock"]) -> "Clock":
+        if len(moving := list(dict.fromkeys(filter(None, clocks)))) < 2:
+            return next(iter(moving), AS_STAMPED)
+        stamps, places = np.unique(np.concatenate([each.stamps for each in moving]), return_index=True)
+        return cls(stamps, np.concatenate([each.times for each in moving])[places])
 
     def __bool__(self) -> bool:
         return bool(len(self.stamps))

@@ -10,7 +10,7 @@ import numpy as np
 from trixel import times
 from trixel.catalog import Catalog
 from trixel.lazy import graph
-from trixel.lazy.clocks import Clock
+from trixel.lazy.clocks import AS_STAMPED, Clock
 from trixel.lazy.graph import Cellwise, Index, Node, Reduced, Scanned, Slice, Values, View
 from trixel.query.area import HALF_TURN, TURN, Arc
 from trixel.query.frames import MAP, Cells
@@ -72,6 +72,7 @@ class Source(Node):
     check: Callable[[Catalog], object] = lambda _: None
     description: str = ""
     steps: Callable[[Catalog], Values] | None = None
+    clock: Clock = AS_STAMPED
 
 
 def reads_cells(node: Node) -> bool:
@@ -99,9 +100,7 @@ def limited(node: Node, axis: int, name: str, low: int | None, high: int | None)
             return node
         if isinstance(source, Reduced) and all(node.index[own].size == source.shape[own] for own in moving):
             # The slice takes all of this reduction, whose own job may then be the one that is saved.
-            inner = [source.kept[own] for own in moving if own < len(source.kept)]
-            inner += [each for key in source.keys if key.period for each in source.axes] if not inner else []
-            for each in inner:
+            for each in [source.kept[own] for own in moving if own < len(source.kept)]:
                 source = replace(source, arguments=tuple(marked(x, each) for x in source.arguments))
         return replace(node, source=source, slices=node.slices | {Slice(name, low, high)})
 

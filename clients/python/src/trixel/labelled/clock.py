@@ -1,0 +1,306 @@
+"""Counts a mean or sum that is stamped at its end in the period that it covers, where xarray would go by the stamp.
+
+The labels stay the stamps. Their `encoding` says that they are such, so it lasts for just as long as they do: periods,
+and labels that the user has assigned, count as they stand.
+"""
+
+import copy
+import datetime
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, Never
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+from xarray.groupers import Grouper, Resampler, TimeResampler, UniqueGrouper
+
+from trixel import times
+from trixel.errors import Refused, bad_job
+from trixel.labelled.sources import limited, nodes_in
+from trixel.lazy import plans
+from trixel.lazy.clocks import AS_STAMPED, END_STAMPS, Clock
+from trixel.lazy.graph import Values
+
+Step = Callable[[Sequence[Any], dict[str, Any]], Any]
+
+# Of a dataset with both means and instants: the steps that only the others had in a slice, by whether these move.
+_SURPLUS = "trixel_surplus"
+_ORDERINGS = {"lt", "le", "gt", "ge", "numpy.less", "numpy.less_equal", "numpy.greater", "numpy.greater_equal"}
+_RELABELLING = set("assign_coords interp interp_like convert_calendar rename swap_dims set_index reindex_like".split())
+_UPSAMPLING = "asfreq ffill pad bfill backfill nearest interpolate".split()
+
+
+def is_marked(x: Any) -> bool:
+    """Whether it has end stamps, as its labels or as its values."""
+    return _labels(x) is not None or (isinstance(x, xr.DataArray) and END_STAMPS in x.encoding)
+
+
+def _labels(x: Any) -> xr.Variable | None:
+    own = x.coords.variables.get("time") if isinstance(x, xr.DataArray | xr.Dataset) else None
+    return own if own is not None and END_STAMPS in own.encoding else None
+
+
+def _clock(x: xr.DataArray) -> Clock:
+    """Its variables say which steps move, since it may be of several datasets, or be an instant beside means."""
+    if (labels := _labels(x)) is None:
+        return AS_STAMPED
+    own = [each.clock for each in plans.sources_of(*nodes_in(x)) if each.steps]
+    return Clock.joined(own or [labels.encoding[END_STAMPS]])
+
+
+def _clocks(x: xr.DataArray | xr.Dataset) -> dict[bool, Clock]:
+    """By whether they move any step."""
+    arrays = [each for each in x.data_vars.values() if "time" in each.dims] if isinstance(x, xr.Dataset) else []
+    found = [_clock(each) for each in arrays or [x if isinstance(x, xr.DataArray) else x["time"]]]
+    return {moves: Clock.joined([each for each in found if bool(each) == moves]) for moves in map(bool, found)}
+
+
+def _moved(stamps: Values, clock: Clock) -> Values:
+    found, is_known = np.array(stamps), np.asarray(pd.notna(stamps))
+    millis = times.millis_of(known := found[is_known])
+    earlier = millis - clock(millis)
+    if found.dtype.kind == "O":
+        # Unlike the nodes' clock, a calendar without leap days has none to pass over.
+        earlier = np.sign(earlier) if len(known) and known[0].calendar == "noleap" else earlier
+        found[is_known] = known - earlier.astype("timedelta64[ms]").astype(datetime.timedelta)
+    else:
+        found[is_known] = known - earlier.astype("timedelta64[ms]")
+    return found
+
+
+def dates(x: Any) -> Any:
+    """If its values are end stamps, the times that they count as."""
+    if not (isinstance(x, xr.DataArray) and END_STAMPS in x.encoding and x.dtype.kind in "MO"):
+        return x
+    moved = xr.Variable(x.dims, _moved(x.values, x.encoding[END_STAMPS]), x.attrs)
+    return xr.DataArray(moved, x.coords, name=x.name)
+
+
+def item(x: Any, key: str) -> Any:
+    """`x[key]`, with the clock of its own variable."""
+    found = x[key]
+    if (labels := _labels(x)) is None or _labels(found) is None:
+        return found
+    if key in x.coords or key not in getattr(x, "data_vars", ()):
+        found = _marked(found, clock := _clocks(x).get(True, AS_STAMPED))
+        if key in x.coords or not key.startswith("time."):
+            return found.coords["time"] if key == "time" else found
+        return getattr(dates(found.coords["time"]).dt, key.removeprefix("time.")) if clock else found
+    clock, surplus = _clock(found), labels.encoding.get(_SURPLUS)
+    if surplus and "time" in found.dims:
+        found = found.isel(time=~np.isin(times.millis_of(found["time"]), surplus[bool(clock)]))
+    return _marked(found, clock) if surplus or not clock else found
+
+
+def _marked(x: Any, clock: Clock, **others: Any) -> Any:
+    x = x.copy(deep=False)
+    labels = x.coords.variables["time"]
+    kept = {name: each for name, each in labels.encoding.items() if name not in (END_STAMPS, _SURPLUS)}
+    labels.encoding = kept | ({END_STAMPS: clock, **others} if clock else {})
+    return x
+
+
+def taken(name: str, step: Step, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    """Takes any step. `step` does so by the stamps."""
+    first, *others = arguments
+    is_labelled = isinstance(first, xr.DataArray | xr.Dataset)
+    if is_labelled and name in ("sel", "reindex", "reindex_like") and _labels(first) is None:
+        if options.get("method") in ("ffill", "pad"):
+            return _by_holding_period(name, step, first, others, options)
+    if is_labelled and name == "sel":
+        return _selected(step, first, others, options)
+    if name in _ORDERINGS:
+        return step([dates(each) for each in arguments], options)
+    if _labels(first) is not None and "time" in first.dims and name in ("resample", "groupby", "groupby_bins"):
+        return _grouped(name, step, first, others, options)
+    return _as_operands_are_marked(name, step(arguments, options), [*arguments, *options.values()])
+
+
+def _as_operands_are_marked(name: str, result: Any, operands: Sequence[Any]) -> Any:
+    """xarray keeps the encoding of the first operand's labels, and also that of labels which are no stamps any more."""
+    if not (isinstance(result, xr.DataArray | xr.Dataset) and "time" in result.indexes):
+        return result
+    own, first = result.indexes["time"], getattr(operands[0], "_original_obj", operands[0])
+    if name in _RELABELLING:
+        labels = _labels(first)
+        if labels is not None and labels.ndim == 1 and own.equals(labels.to_index()):
+            return result if _labels(result) is not None else _marked(result, labels.encoding[END_STAMPS])
+        # Another's stamps are still its own.
+        is_kept = name == "reindex_like" and labels is not None
+        return _marked(result, labels.encoding[END_STAMPS] if is_kept and labels is not None else AS_STAMPED)
+    for labels in map(_labels, operands) if _labels(result) is None else ():
+        if labels is not None and labels.ndim == 1 and own.isin(labels.to_index()).all():
+            return _marked(result, labels.encoding[END_STAMPS])
+    return result
+
+
+def _by_holding_period(name: str, step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]) -> Any:
+    """Each end stamp meets the last label before it, which is the start of its own period."""
+    given = others[0] if others else options.get("indexers") or options.get("other") or {}
+    wanted = options.get("time", given.get("time") if isinstance(given, dict) else getattr(given, "time", None))
+    wanted = item(given, "time") if name == "reindex_like" and _labels(given) is not None else wanted
+    if (moved := dates(wanted)) is wanted:
+        return step([x, *others], options)
+    rest = {key: each for key, each in options.items() if key not in ("indexers", "other", "time")}
+    if name == "reindex_like":
+        result = step([x, given.assign_coords(time=moved.values)], rest)
+    else:
+        result = step([x], {**given, **rest, "time": moved.variable if name == "sel" else moved.values})
+    return result if name == "sel" else result.assign_coords(time=wanted.variable)
+
+
+def _selected(step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]) -> Any:
+    settings = {key: each for key, each in options.items() if key == "drop"}
+    labels = dict(options.get("indexers") or next(iter(others), None) or {})
+    labels |= {key: each for key, each in options.items() if key not in ("drop", "indexers")}
+    label = labels.pop("time", None)
+    is_plain = len(others) < 2 and labels.keys().isdisjoint({"method", "tolerance"})
+    if not (is_plain and isinstance(label, slice | str) and "time" in x.indexes and "time" in x.dims):
+        return step([x, *others], options)
+    if isinstance(label, slice):
+        label = slice(*(_as_end(each) for each in (label.start, label.stop)), label.step)
+    if _labels(x) is None:
+        x = step([x, {"time": label}], settings)
+    else:
+        x = _in_periods(x, label, drop=bool(settings.get("drop")))
+    if "time" in x.dims and (ends := _ends(x, label)):
+        x = limited(x, "time", *ends)
+    return step([x, labels], settings) if labels else x
+
+
+def _as_end(label: Any) -> Any:
+    """One that was taken from an array's own stamps stands for that step."""
+    return dates(label).values[()] if isinstance(label, xr.DataArray) and not label.ndim else label
+
+
+def _ends(x: Any, label: slice | str) -> tuple[int | None, int | None] | None:
+    def period(end: Any) -> tuple[int, int] | tuple[None, None]:
+        # To xarray a date is its midnight.
+        end = datetime.datetime.combine(end, datetime.time()) if type(end) is datetime.date else end
+        return (None, None) if end is None else times.period_of(end, calendar)
+
+    calendar = getattr(x.indexes["time"], "calendar", None)
+    calendar = calendar if calendar in ("360_day", "all_leap") else times.STANDARD
+    first, last = (label.start, label.stop) if isinstance(label, slice) else (label, label)
+    with suppress(Refused):
+        return period(first)[0], period(last)[1]
+    return None
+
+
+def _in_periods(x: Any, label: slice | str, *, drop: bool) -> Any:
+    stamps, clocks = x["time"].values, _clocks(x)
+    found = {moves: _positions(stamps, clock, label) for moves, clock in clocks.items()}
+    if len(found) == 1 or np.array_equal(found[True], found[False]):
+        return x.isel(time=next(iter(found.values())), drop=drop)
+    if not all(map(np.ndim, found.values())):
+        return xr.Dataset({name: _in_periods(item(x, name), label, drop=True) if "time" in x[name].dims else x[name] for name in x}, attrs=x.attrs)
+    # Means and instants have different steps in it, so each is missing at the others'.
+    x = x.isel(time=(positions := np.union1d(found[True], found[False])))
+    is_own = {moves: xr.Variable("time", np.isin(positions, each)) for moves, each in found.items()}
+    x = x.assign({name: each.where(is_own[bool(_clock(each))]) for name, each in x.items() if "time" in each.dims})
+    earlier = x["time"].encoding.get(_SURPLUS, {True: [], False: []})
+    surplus = {
+        moves: np.append(earlier[moves], times.millis_of(x["time"])[~each.values]) for moves, each in is_own.items()
+    }
+    return _marked(x, clocks[True], **{_SURPLUS: surplus})
+
+
+def _positions(stamps: Values, clock: Clock, label: slice | str) -> Values:
+    def among(labels: Values) -> Values:
+        return xr.DataArray(np.arange(len(labels)), {"time": labels}, ["time"]).sel(time=label).values
+
+    moved = _moved(stamps, clock)
+    if isinstance(label, slice):
+        is_an_instant = isinstance(label.start, times.DATE_TYPES[1:]) and label.start == label.stop
+        return among(stamps) if is_an_instant and len(among(stamps)) else among(moved)
+    start, end = _ends(xr.Dataset(coords={"time": stamps}), label) or (None, None)
+    if start is None or end is None or not clock:
+        return among(stamps)
+    millis = times.millis_of(moved)
+    if len(inside := np.flatnonzero((start <= millis) & (millis < end))):
+        # As in pandas, text names one step unless some stamp has a finer time.
+        is_exact = stamps.dtype.kind == "M" and end - start <= times.DAY and len(inside) == 1
+        return inside[0] if is_exact and not (times.millis_of(stamps) % (end - start)).any() else inside
+    if end - start < times.DAY:
+        return among(stamps)
+    raise KeyError(
+        f"No step lies in {label!r}, since means that are stamped at their end count in the time before the stamp."
+        " Name the period that one covers, or give a datetime to pick it by its stamp."
+    )
+
+
+def _grouped(name: str, step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]) -> Any:
+    clocks = _clocks(x)
+    found = [_grouped_by(name, step, _marked(x, clock), others, options) for clock in clocks.values()]
+    if len(found) > 1 and not _are_alike(*found):
+        raise bad_job(
+            "This dataset has both instants and means that are stamped at their end, and they would fall in different"
+            " groups. Group the variables of each kind alone."
+        )
+    return found[list(clocks).index(True in clocks)]
+
+
+def _are_alike(one: Any, other: Any) -> bool:
+    pairs = zip(*(getattr(each, "groupers", None) or each.groupings for each in (one, other)), strict=True)
+    return all(
+        bool(a.codes.chunks) or np.array_equal(a.codes, b.codes) and np.array_equal(_keys(a), _keys(b))
+        for a, b in pairs
+    )
+
+
+def _keys(grouping: Any) -> Any:
+    return grouping.full_index if hasattr(grouping, "full_index") else grouping.labels
+
+
+def _grouped_by(name: str, step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]) -> Any:
+    if _labels(x) is None:
+        return step([x, *others], options)
+    moved = dates(x["time"])
+
+    def is_field(key: Any) -> bool:
+        return isinstance(key, str) and key.startswith("time.") and key not in x.coords
+
+    def field(key: str) -> xr.DataArray:
+        found: xr.DataArray = getattr(moved.dt, key.removeprefix("time."))
+        return found
+
+    def by_periods(key: Hashable, grouper: Any) -> Any:
+        if key != "time" or not isinstance(grouper, Grouper) or isinstance(grouper, UniqueGrouper):
+            return grouper
+        own: Any = copy.copy(grouper)
+        own.factorize = lambda group: grouper.factorize(group.copy(data=moved.values))
+        return own
+
+    if name == "resample":
+        settings = {key: options[key] for key in options.keys() & {"closed", "label", "origin", "offset"}}
+        rest = {key: each for key, each in options.items() if key not in (*settings, "indexer", "time")}
+        given = {**(options.get("indexer") or next(iter(others), None) or {}), **options}.get("time")
+        if given is None:
+            return step([x, *others], options)
+        resampler = given if isinstance(given, Resampler) else TimeResampler(given, **settings)
+        groups = step([x], rest | {"time": by_periods("time", resampler)})
+        for each in _UPSAMPLING:
+            setattr(groups, each, _refuse_upsampling)
+        return groups
+    group, *others = others or [options.get("group")]
+    options = {key: each for key, each in options.items() if key != "group"}
+    if group is None:
+        group = {key: options.pop(key) for key in list(options) if isinstance(options[key], Grouper)}
+    if isinstance(group, Mapping | list | tuple):
+        fields = {key: field(key) for key in group if is_field(key)}
+        x = x.assign_coords({each.name: each.variable for each in fields.values()})
+        keys = [fields[key].name if is_field(key) else key for key in group]
+        group = dict(zip(keys, map(by_periods, group, group.values()), strict=True)) if isinstance(group, Mapping) else keys
+    elif is_field(group):
+        group = field(group)
+    elif name == "groupby_bins" and isinstance(group, str) and group == "time":
+        group = moved
+    return step([x, group or None if isinstance(group, dict) else group, *others], options)
+
+
+def _refuse_upsampling(*_: Any, **__: Any) -> Never:
+    raise bad_job(
+        "These means are stamped at their end, so filling from their stamps would put each in the next period."
+        " Label them by their own periods first, as with resample(time='MS').mean()."
+    )
