@@ -17,7 +17,8 @@ from xarray.groupers import Grouper, Resampler, TimeResampler, UniqueGrouper
 
 from trixel import times
 from trixel.errors import Refused, bad_job
-from trixel.labelled.sources import limited, nodes_in
+from trixel.labelled.selections import sliced
+from trixel.labelled.sources import nodes_in
 from trixel.lazy import plans
 from trixel.lazy.clocks import AS_STAMPED, END_STAMPS, Clock
 from trixel.lazy.graph import Values
@@ -137,8 +138,8 @@ def _as_operands_are_marked(name: str, result: Any, operands: Sequence[Any]) -> 
 
 def _by_holding_period(name: str, step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]) -> Any:
     """Each end stamp meets the last label before it, which is the start of its own period."""
-    given = others[0] if others else options.get("indexers") or options.get("other") or {}
-    wanted = options.get("time", given.get("time") if isinstance(given, dict) else getattr(given, "time", None))
+    given: Any = others[0] if others else options.get("indexers") or options.get("other") or {}
+    wanted: Any = options.get("time", given.get("time") if isinstance(given, dict) else getattr(given, "time", None))
     wanted = item(given, "time") if name == "reindex_like" and _labels(given) is not None else wanted
     if (moved := dates(wanted)) is wanted:
         return step([x, *others], options)
@@ -159,13 +160,13 @@ def _selected(step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]
     if not (is_plain and isinstance(label, slice | str) and "time" in x.indexes and "time" in x.dims):
         return step([x, *others], options)
     if isinstance(label, slice):
-        label = slice(*(_as_end(each) for each in (label.start, label.stop)), label.step)
+        label = slice(_as_end(label.start), _as_end(label.stop), label.step)
     if _labels(x) is None:
         x = step([x, {"time": label}], settings)
     else:
         x = _in_periods(x, label, drop=bool(settings.get("drop")))
     if "time" in x.dims and (ends := _ends(x, label)):
-        x = limited(x, "time", *ends)
+        x = sliced(x, "time", *ends)
     return step([x, labels], settings) if labels else x
 
 
@@ -180,7 +181,7 @@ def _ends(x: Any, label: slice | str) -> tuple[int | None, int | None] | None:
         end = datetime.datetime.combine(end, datetime.time()) if type(end) is datetime.date else end
         return (None, None) if end is None else times.period_of(end, calendar)
 
-    calendar = getattr(x.indexes["time"], "calendar", None)
+    calendar: str = getattr(x.indexes["time"], "calendar", times.STANDARD)
     calendar = calendar if calendar in ("360_day", "all_leap") else times.STANDARD
     first, last = (label.start, label.stop) if isinstance(label, slice) else (label, label)
     with suppress(Refused):
@@ -194,7 +195,10 @@ def _in_periods(x: Any, label: slice | str, *, drop: bool) -> Any:
     if len(found) == 1 or np.array_equal(found[True], found[False]):
         return x.isel(time=next(iter(found.values())), drop=drop)
     if not all(map(np.ndim, found.values())):
-        return xr.Dataset({name: _in_periods(item(x, name), label, drop=True) if "time" in x[name].dims else x[name] for name in x}, attrs=x.attrs)
+        return xr.Dataset(
+            {name: _in_periods(item(x, name), label, drop=True) if "time" in x[name].dims else x[name] for name in x},
+            attrs=x.attrs,
+        )
     # Means and instants have different steps in it, so each is missing at the others'.
     x = x.isel(time=(positions := np.union1d(found[True], found[False])))
     is_own = {moves: xr.Variable("time", np.isin(positions, each)) for moves, each in found.items()}
@@ -291,7 +295,9 @@ def _grouped_by(name: str, step: Step, x: Any, others: Sequence[Any], options: d
         fields = {key: field(key) for key in group if is_field(key)}
         x = x.assign_coords({each.name: each.variable for each in fields.values()})
         keys = [fields[key].name if is_field(key) else key for key in group]
-        group = dict(zip(keys, map(by_periods, group, group.values()), strict=True)) if isinstance(group, Mapping) else keys
+        group = (
+            dict(zip(keys, map(by_periods, group, group.values()), strict=True)) if isinstance(group, Mapping) else keys
+        )
     elif is_field(group):
         group = field(group)
     elif name == "groupby_bins" and isinstance(group, str) and group == "time":

@@ -12,7 +12,7 @@ from xarray.computation.weighted import Weighted
 from xarray.core.groupby import GroupBy
 
 from trixel.errors import Error, Refused, bad_job
-from trixel.labelled import groups, methods, pairing, premises, selections, sources
+from trixel.labelled import clock, groups, methods, pairing, premises, selections, sources
 from trixel.lazy.duck import Deferred
 from trixel.lazy.moves import LazyMaskError
 
@@ -29,7 +29,10 @@ def mapped(change: Callable[[Any], Any], value: Any) -> Any:
 
 
 def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any]) -> Any:
-    return premises.noted(lambda: _taken(name, take, *_with_paired_labels(name, arguments, options)))
+    def by_stamps(arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+        return _taken(name, take, *_with_paired_labels(name, arguments, options))
+
+    return premises.noted(lambda: clock.taken(name, by_stamps, arguments, options))
 
 
 def _taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any]) -> Any:

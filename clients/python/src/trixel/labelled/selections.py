@@ -31,12 +31,14 @@ def selected(x: Any, labels: Mapping[Hashable, Any]) -> tuple[Any, dict[Hashable
             rest[name] = _as_on_axis(x[name], label)
         elif found := _between(x[name], label):
             positions, low, high = found
-            x = _limited(x.isel({name: positions}), str(name), low, high)
+            x = sliced(x.isel({name: positions}), str(name), low, high)
             del rest[name]
     return x, rest
 
 
-def _limited(x: Any, name: str, low: int | None, high: int | None) -> Any:
+def sliced(x: Any, name: str, low: int | None, high: int | None) -> Any:
+    """The same values, which remember the ends of the slice that has just selected them."""
+
     def data(each: xr.Variable) -> Any:
         if name not in each.dims or not isinstance(each._data, Deferred):
             return each._data

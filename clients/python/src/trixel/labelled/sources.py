@@ -15,6 +15,7 @@ from trixel.catalog import Catalog, Description, PinnedCoverage
 from trixel.cells.axes import microdegrees
 from trixel.labelled import spellings
 from trixel.lazy import graph, plans
+from trixel.lazy.clocks import END_STAMPS, Clock
 from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Index, Node, Values
 from trixel.lazy.places import CURVED, Placed, Source, eastward, wrapped
@@ -66,11 +67,14 @@ def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset
             opened.at,
             views.described(own.attrs),
             opened.steps if description.shape.has_time else None,
+            Clock.of(description, [key]),
         )
         variables[key] = xr.Variable(own.dims, Deferred(graph.whole(source)), own.attrs)
     plain = xr.Dataset(
         variables, plain.coords, pinned.describe_again(description.source, wants_coverage=True).attributes()
     )
+    if clock := Clock.of(description):
+        plain.variables["time"].encoding[END_STAMPS] = clock
     if "time" in plain.dims and len(shown := opened.steps(pinned)) < plain.sizes["time"]:
         plain = plain.isel(time=description.steps().searchsorted(shown))
     return plain, job
