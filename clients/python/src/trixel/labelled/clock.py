@@ -115,7 +115,12 @@ def taken(name: str, step: Step, arguments: Sequence[Any], options: dict[str, An
         return step([dates(each) for each in arguments], options)
     if _labels(first) is not None and "time" in first.dims and name in ("resample", "groupby", "groupby_bins"):
         return _grouped(name, step, first, others, options)
-    return _as_operands_are_marked(name, step(arguments, options), [*arguments, *options.values()])
+    result = step(arguments, options)
+    if name in ("idxmin", "idxmax") and _labels(first) is not None and "time" not in result.dims:
+        for key, each in result.items() if isinstance(result, xr.Dataset) else [(None, result)]:
+            if each.dtype.kind in "MO" and (clock := _clock(first if key is None else first[key])):
+                each.encoding[END_STAMPS] = clock
+    return _as_operands_are_marked(name, result, [*arguments, *options.values()])
 
 
 def _as_operands_are_marked(name: str, result: Any, operands: Sequence[Any]) -> Any:
