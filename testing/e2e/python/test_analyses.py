@@ -108,14 +108,10 @@ ANALYSES |= {
 }
 
 
-def as_results_are(dataset):
-    return dataset.sortby("lat")
-
-
 @pytest.mark.parametrize("name", ANALYSES)
 def test_an_analysis_agrees_with_xarray(store, data, name):
     dataset, *forms = ANALYSES[name]
-    lazy, expected = forms[0](store[dataset]), forms[-1](as_results_are(data[dataset]))
+    lazy, expected = forms[0](store[dataset]), forms[-1](data[dataset])
     result = lazy.compute()
     xr.testing.assert_allclose(result.reset_coords(drop=True), expected.reset_coords(drop=True), rtol=1e-12, atol=1e-12)
     opened = lazy.open()
@@ -127,7 +123,7 @@ def test_an_analysis_agrees_with_xarray(store, data, name):
             name: result[name].dims for name in result
         }
     for name, values in lazy.coords.items():
-        np.testing.assert_array_equal(np.sort(values) if name == "lat" else values, result[name])
+        np.testing.assert_array_equal(values, result[name])
     assert f"lazy values of {dataset}" in lazy._repr_html_() or "<table>" in lazy._repr_html_()
 
 
@@ -138,7 +134,7 @@ def test_a_swath_is_grouped_by_the_cells_of_a_grid(store, data):
 
 
 def test_no_steps_give_an_empty_result(store, tmp_path):
-    lazy = store["rain"].rate.sel(time="1999").mean("lon")
+    lazy = store["rain"].rate.sel(time=slice("1999", "1999")).mean("lon")
     for result in (lazy.open(), lazy.submit().result(), xr.load_dataset(lazy.download(tmp_path / "none.nc"))):
         assert result.rate.values.shape == (0, 20)
     assert lazy.download(tmp_path / "none.csv").read_text() == "time,lat,rate\n"

@@ -23,11 +23,11 @@ import trixel as tx
         (datetime.date(2016, 2, 29), ["2016-02-29", "2016-03-01"]),
         (np.datetime64("2015-02-01", "ns"), ["2015-02-01", "2015-02-01T00:00:00.001"]),
         (slice(None, pd.Timestamp("2015-02-01T01:00+01:00")), ["2015-01-30", "2015-02-01T00:00:00.001"]),
-        (slice("2015-02", None), ["2015-02-01", "2015-02-04T21:00:00.001"]),
+        (slice("2015-02", None), ["2015-02-01", "2015-02-01T00:00:00.001"]),
     ],
 )
 def test_slices_of_time_include_both_ends(store, label, expected):
-    assert store["rain"].rate.sel(time=label).mean().to_job()["time"] == expected
+    assert store["track"].wind.sel(time=label).mean().to_job()["time"] == expected
 
 
 def test_dates_are_in_the_datasets_calendar(store, data):

@@ -57,7 +57,7 @@ def test_a_formula_agrees_with_xarray(store, data, name, formula):
 @pytest.mark.parametrize(
     ("name", "formula", "message"),
     [
-        ("europe", "x.v.sel(lon=slice(60, None))", "run from -20 to 40"),
+        ("europe", "x.v.sel(lon=slice(60, None)).groupby(tx.degrees(10))", "run from -20 to 40"),
         ("globe", "x.v.groupby(tx.degrees(10)).max().sel(lon=slice(None, 240))", "Give both ends"),
     ],
 )
@@ -116,8 +116,11 @@ def test_a_handle_does_not_pass_to_a_new_dataset_of_its_name(cluster, store, dat
     cluster.json("dataset", "drop", "again", yes=True)
     store.ingest("again", data["europe"], create=True)
     new, dated = store["again"].v, old.sel(time="2020").count()
-    mixed = old.match_cell(new).sel(time="2020").count()
-    for use in (old.count().compute, dated.compute, dated.explain, mixed.compute, written.compute, old.compute):
+
+    def mixed():
+        return old.match_cell(new).sel(time="2020").count().compute()
+
+    for use in (old.count().compute, dated.compute, dated.explain, mixed, written.compute, old.compute):
         with pytest.raises(tx.Refused, match="another has its name|created again"):
             use()
     assert new.count().compute() == data["europe"].v.count()

@@ -85,7 +85,7 @@ def test_a_saved_series_ends_with_its_data_when_an_end_is_saved_again_without_an
         store.ingest(kind, cells, create=True, granule=day if kind == "swath" else None)
 
     def counts(months):
-        return store[kind].wind.sel(time=months).resample(time="MS").count(["time", "lat", "lon"])
+        return store[kind].wind.sel(time=slice(months, months)).resample(time="MS").count(["time", "lat", "lon"])
 
     saved = counts("2020").save(f"{kind}_counts").wind
     for month, start, end, gaps in (

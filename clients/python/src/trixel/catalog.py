@@ -346,6 +346,9 @@ class PinnedCoverage:
             self._probes[key] = table.header.decoded(table.values)
         return self._probes[key]
 
+    def levels(self, dataset: Stored) -> dict[str, Level]:
+        return self.described(dataset).levels
+
     def box(self, dataset: Stored) -> Box | None:
         return self.described(dataset, wants_coverage=True).box()
 

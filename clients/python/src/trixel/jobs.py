@@ -14,16 +14,17 @@ from typing import Any, Final, Literal, TypeAlias
 import xarray as xr
 
 from trixel import period_notes, saves
-from trixel.catalog import Catalog, PinnedCoverage
+from trixel.catalog import Catalog, PinnedCoverage, one_version
 from trixel.cells.axes import as_in_file
 from trixel.errors import CoverageWarning, Refused, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler, infinities
 from trixel.query.as_in_xarray import finish_of, grid_of
+from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 from trixel.query.regions import Regions
 from trixel.query.written import ParsedJob, features_of, groups_of
-from trixel.result.assembly import Assembly, MemoryTable, is_sparse
+from trixel.result.assembly import Assembly, MemoryTable, NoTable, is_sparse
 from trixel.result.files import result_file
 from trixel.result.labels import labelled
 from trixel.result.lazy import lazy_dataset
@@ -89,21 +90,26 @@ class _Result:
         with Assembly(table := MemoryTable(max_bytes)) as assembly:
             report = self._into(assembly)
         if warns:
-            _warn(report)
+            warn(report["warnings"])
         is_recorded = isinstance(self._job, str) or not self._job.may_record_later
         return self._labelled(table.header.decoded(table.values), report["job"] if is_recorded else None)
+
+    def check(self) -> None:
+        with Assembly(NoTable()) as assembly:
+            self._into(assembly)
 
     def in_file(self, path: str | os.PathLike[str]) -> Path:
         with result_file(target := Path(path).expanduser()) as assembly:
             report = self._into(assembly)
-        _warn(report)
+        warn(report["warnings"])
         return target
 
 
-def _warn(report: dict[str, Any]) -> None:
+def warn(messages: Sequence[str]) -> None:
+    """At the user's own line."""
     callers = (frame.f_globals.get("__package__") or "" for frame, _ in traceback.walk_stack(sys._getframe()))
     level = 1 + sum(1 for _ in takewhile(lambda package: package.partition(".")[0] == "trixel", callers))
-    for message in report["warnings"]:
+    for message in messages:
         warnings.warn(message, CoverageWarning, stacklevel=level)
 
 
@@ -266,6 +272,10 @@ class Submission:
         self._request.may_record_later = True
         return _Result(self._federation, self._request, self._regions).in_file(path)
 
+    def check(self) -> None:
+        self._request.may_record_later = True
+        _Result(self._federation, self._request, None).check()
+
     def submit(self) -> Job:
         self._request.detached = True
         confirmed = self._confirm()
@@ -278,7 +288,7 @@ class Submission:
             self._request.text = saves.with_labels_noted(self._request.text, regions)
         with closing(ProgressBar()) as bar:
             report = Save(self._federation, self._confirm(), name, bar.reached).run().report()
-        _warn(report)
+        warn(report["warnings"])
 
     def _confirm(self) -> Confirmation:
         return self._federation.call("Submit", self._timed, Confirmation)
@@ -291,16 +301,15 @@ class Submission:
         return self._request
 
 
-def as_in_numpy(
-    catalog: Catalog,
-    query: Query,
-    max_bytes: int,
-    *,
-    finish: Finish | None = None,
-    warns: bool = True,
-    shows_id: bool = True,
-) -> xr.Dataset:
-    """A query's result, or an `InfinityError` if numpy's would differ."""
-    marked = infinities.marked(query)
-    result = Submission(catalog, marked, finish=finish).compute(max_bytes, warns=warns, shows_id=shows_id)
-    return result if marked == query else infinities.checked(result)
+def as_in_numpy(catalog: Catalog, query: Query, **options: Any) -> Submission:
+    """Its result is refused with an `InfinityError` if numpy's would differ."""
+    return Submission(catalog, infinities.marked(as_reduction(query)), **options)
+
+
+def save(catalog: Catalog, query: Query, name: str) -> None:
+    """Its values do not pass this machine, so a job of their own looks for any infinity first."""
+    with one_version():
+        submission = Submission(catalog, query, name)
+        if marks := infinities.alone(infinities.marked(as_reduction(query))):
+            Submission(catalog, marks).check()
+        submission.save(name)

@@ -21,11 +21,11 @@ from trixel.api.operators import Operators, R
 from trixel.api.reductions import Reductions
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import NotFound, bad_job
-from trixel.jobs import MAX_BYTES, Job, Submission, as_in_numpy
+from trixel.jobs import MAX_BYTES, Job, Submission, as_in_numpy, save
 from trixel.query import grouping, joining, logic, longitudes, selection
 from trixel.query.aggregates import Formula
 from trixel.query.expression import HOLDS, NULL, OF_PARTNER, Call, Expression, Text, all_levels, call, number
-from trixel.query.frames import MAP, Cells, Reduction, Stored, public_name
+from trixel.query.frames import MAP, Cells, Stored, public_name
 from trixel.query.grouping import Dimensions
 from trixel.query.model import Query, aligned
 
@@ -119,7 +119,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     def to_job(self) -> dict[str, Any]:
         """The one job that gives these values."""
-        return self._submission().job
+        return Submission(self._catalog, self._query).job
 
     def explain(self) -> dict[str, Any]:
         """Estimates the job's tiles, cells and bytes without running it."""
@@ -141,7 +141,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         """Makes the result a stored dataset, without its passing through this machine."""
         if self._catalog.is_view:
             raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
-        Submission(self._catalog, self._query, str(name)).save(str(name))
+        save(self._catalog, self._query, str(name))
 
     @property
     def values(self) -> Never:
@@ -163,12 +163,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         return views.summary(type(self).__name__.removeprefix("Query"), self._catalog, self._query)
 
     def _submission(self) -> Submission:
-        return Submission(self._catalog, self._query)
-
-    def _computed(self, max_bytes: int) -> xr.Dataset:
-        if isinstance(frame := (query := grouping.as_reduction(self._query)).frame, Reduction) and frame.is_xarrays:
-            return as_in_numpy(self._catalog, query, max_bytes)
-        return self._submission().compute(max_bytes)
+        return as_in_numpy(self._catalog, self._query)
 
     def _coverage(self) -> PinnedCoverage:
         return PinnedCoverage(self._catalog)
@@ -318,7 +313,7 @@ class QueryArray(Lazy["QueryArray"]):
 
     def compute(self, *, max_bytes: int = MAX_BYTES) -> xr.DataArray:
         """Runs the job, unless its result would pass `max_bytes`. Interrupting this cancels the job."""
-        result = self._computed(max_bytes)
+        result = self._submission().compute(max_bytes)
         (array,) = result.data_vars.values()
         return array.assign_attrs(result.attrs)
 
@@ -360,7 +355,7 @@ class QueryDataset(Lazy["QueryDataset"]):
 
     def compute(self, *, max_bytes: int = MAX_BYTES) -> xr.Dataset:
         """Runs the job, unless its result would pass `max_bytes`. Interrupting this cancels the job."""
-        return self._computed(max_bytes)
+        return self._submission().compute(max_bytes)
 
     @overload
     def __getitem__(self, key: str) -> QueryArray: ...

@@ -16,10 +16,10 @@ from trixel.api.operators import Operators, R
 from trixel.api.reductions import Reductions
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import bad_job
-from trixel.query import joining, logic, selection
+from trixel.query import as_in_xarray, empty_periods, joining, logic, selection
 from trixel.query.aggregates import Formula, aggregate
 from trixel.query.area import MICRO, TURN
-from trixel.query.expression import Number, Text, call, substitute
+from trixel.query.expression import NULL, Number, Text, call, substitute
 from trixel.query.frames import CYCLES, NOLEAP_DAYS, Classes, Degrees, Grid, Reduction, Space, Stage, Trixels
 from trixel.query.grouping import Dimensions, Keys, period_named, pooling_of
 from trixel.query.model import Query
@@ -163,10 +163,15 @@ class GroupBy(Reductions[R], Operators[R]):
             raise bad_job(
                 "Arithmetic on groups needs a cycle, such as 'time.month', and a reduction by the same cycle."
             )
+        # A member that does not occur has no value, unless a formula has filled it.
+        is_filled = empty_periods.fills_gaps(query.entries.values())
+        levels = as_in_xarray.levels_of(query, values._coverage()) if is_filled else query.levels()
         query = joining.matched(values._operands(normal)[0], values._query, {"match": "cell"})
         for cycle in cycles:
-            dimension, field = query.levels()[cycle.name].dimension, Text(cycle.field)
-            query = query.map(partial(substitute, dimension=dimension, pick=field))
+            level, field = levels[cycle.name], Text(cycle.field)
+            query = query.map(partial(substitute, dimension=level.dimension, pick=field))
+            if not {*cycle.values} <= {*level.values}:
+                query = query.map(partial(logic.where, condition=logic.is_among(field, level.values), other=NULL))
         return normal._with(query)
 
 

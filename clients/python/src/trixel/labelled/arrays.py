@@ -25,8 +25,20 @@ from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import Catalog, one_version
 from trixel.errors import Error, Refused, Unavailable, bad_job
 from trixel.jobs import MAX_BYTES, Job, Submission
-from trixel.labelled import groups, in_place, in_xarray, matched, own_spellings, recipes, rows, running, sources
-from trixel.labelled.crossing import OneJob
+from trixel.labelled import (
+    clock,
+    groups,
+    in_place,
+    in_xarray,
+    matched,
+    own_spellings,
+    pairing,
+    recipes,
+    rows,
+    running,
+    sources,
+)
+from trixel.labelled.crossing import OneJob, UnlabelledError
 from trixel.labelled.in_xarray import loaded, mapped
 from trixel.labelled.recipes import Origin, Recipe
 from trixel.lazy import graph, plans
@@ -68,7 +80,9 @@ def _shaped(plain: Any, recipe: Recipe | None = None, *, is_of_labels: bool = Fa
     """Values in memory are xarray's own, unless they are worked out from the labels, which a job has too."""
     if type(plain) is tuple:
         return tuple(map(_shaped, plain))
-    if not isinstance(plain, xr.DataArray | xr.Dataset) or not (is_of_labels or sources.nodes_in(plain)):
+    if not isinstance(plain, xr.DataArray | xr.Dataset):
+        return plain
+    if not (is_of_labels or sources.nodes_in(plain) or clock.is_marked(plain)):
         return plain
     result = _as(Dataset if isinstance(plain, xr.Dataset) else Array, plain)
     _remember(result, recipe)
@@ -98,6 +112,10 @@ def _kept(x: Any) -> Any:
     return x.copy() if isinstance(x, np.ndarray) else x
 
 
+def _listed(x: Any) -> Any:
+    return list(x) if isinstance(x, Iterator) else x
+
+
 def _premises(*operands: Any) -> tuple[Node, ...]:
     """The graphs that they were made of. They hold at any version at which those do."""
     found: list[Node] = []
@@ -115,7 +133,7 @@ def _of_job(job: Any, recipe: Recipe | None = None, operands: Sequence[Any] = ()
         return job
     recipe = replace(recipe, job=job) if recipe else Recipe.of_job(job, _of_job)
     if isinstance(job, job_groups.GroupBy):
-        return GroupBy(None, recipe, operands[0] if operands else None, premises=_premises(*operands))
+        return GroupBy(None, recipe, operands[0] if operands else None, _premises(*operands))
     if rows.is_of_stored_cells(job) and not job._query.pooling:
         for each in (each._values if isinstance(each, GroupBy) else each for each in operands):
             own = recipes.translated(_recipe(each)) if isinstance(each, _Shaped) else None
@@ -124,7 +142,7 @@ def _of_job(job: Any, recipe: Recipe | None = None, operands: Sequence[Any] = ()
     return (UnshapedDataset if isinstance(job, QueryDataset) else UnshapedArray)(job, recipe, _premises(*operands))
 
 
-def _crossed(x: Any, *, with_places: bool = False, may_leave_area: bool = False) -> Any:
+def _crossed(x: Any, *, with_places: bool = False, may_leave_area: bool = False, is_partner: bool = False) -> Any:
     """An operand, as a job's own spelling takes it. `with_places`, a picked row or column keeps its position."""
     if isinstance(x, job_groups.By):
         return replace(x, array=_crossed(x.array, with_places=with_places, may_leave_area=may_leave_area))
@@ -135,7 +153,8 @@ def _crossed(x: Any, *, with_places: bool = False, may_leave_area: bool = False)
     if job is not None and not (with_places and is_labelled and {*MAP} & {*x.coords} - {*job._query.shape.space}):
         return job
     if is_labelled and sources.nodes_in(x):
-        return OneJob(_bare(x), with_places=with_places).on_cells(may_leave_area=may_leave_area)
+        one = OneJob(_bare(x), with_places=with_places)
+        return one.reduced() if is_partner else one.on_cells(may_leave_area=may_leave_area)
     if isinstance(x, GroupBy) or recipes.is_foreign(x):
         raise bad_job("This needs numbers, or values of the store. Ingest other arrays first.")
     return _bare(x)
@@ -156,7 +175,7 @@ def _step(
     spell: Callable[..., Any] | None = None,
 ) -> Any:
     """`spell` takes the same step on a job's values, where `take` would not."""
-    arguments, options = mapped(lambda each: list(each) if isinstance(each, Iterator) else each, [arguments, options])
+    arguments, options = mapped(_listed, [arguments, options])
     recipe = Recipe.of_step(name, take, spell or take, *mapped(_kept, [arguments, options]))
     with one_version():
         try:
@@ -190,23 +209,29 @@ def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) ->
         if job is not None and own_spellings.is_only_a_jobs(name, error, _bare(arguments[0]), arguments[1:], options):
             return _of_job(job, recipe, operands)
         raise in_xarray.as_refusal(error, refusal).with_traceback(error.__traceback__) from None
+    is_of_labels = bool(recipe.origins) and not (unshaped or _premises(*operands))
     if isinstance(plain, in_xarray.GROUPS):
         values, *keys = plain_arguments
         # Anything but a reduction needs a lazy key's values.
-        again = cache(lambda: recipe.take(values, *mapped(loaded, keys), **mapped(loaded, plain_options)))
+        again = cache(
+            lambda: in_xarray.taken(name, recipe.take, [values, *mapped(loaded, keys)], mapped(loaded, plain_options))
+        )
         own = arguments[0] if isinstance(arguments[0], _Shaped) else values
-        return GroupBy(plain, recipe, own, again if isinstance(plain, groups.LazyGroups) else None)
+        return GroupBy(
+            plain, recipe, own, _premises(*operands), again if isinstance(plain, groups.LazyGroups) else None
+        )
     if own_spellings.changes_nothing(name, plain_arguments[0], plain):
         recipe = replace(recipe, spell=own_spellings.unchanged)
-    return _shaped(plain, recipe, is_of_labels=bool(recipe.origins) and not (unshaped or _premises(*operands)))
+    return _shaped(plain, recipe, is_of_labels=is_of_labels)
 
 
 def _by_a_job(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any], operands: Sequence[Any]) -> Any:
     name, driver = recipe.name, arguments[1] if len(arguments) > 1 else options.get("x")
     plans.catalog_of(*_premises(*operands))
-    is_match = name.startswith("match_")
+    if is_match := name.startswith("match_"):
+        is_by_distance = name in ("match_nearest", "match_radius", "match_trixel")
+        partner = _crossed(arguments[0], with_places=is_by_distance, is_partner=True)
     if is_match and isinstance(driver, _Shaped) and (cells := matched.cells_of(_bare(driver))):
-        partner = _crossed(arguments[0], with_places=name in ("match_nearest", "match_radius", "match_trixel"))
         on = QueryArray(matched.catalog_of(driver), cells.query.on_cells()[1])
         job = recipe.take(partner, on, *arguments[2:], **{key: each for key, each in options.items() if key != "x"})
         premises = _premises(driver, *arguments[: not rows.is_of_stored_cells(partner)])
@@ -218,7 +243,7 @@ def _by_a_job(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any],
         with_places=is_match or name == "regrid" or any(isinstance(each, Space) for each in operands),
         may_leave_area=name == "regrid" or any(isinstance(each, Grid) for each in operands),
     )
-    own_arguments, own_options = mapped(crossed, [arguments, options])
+    own_arguments, own_options = mapped(crossed, [[partner, *arguments[1:]] if is_match else arguments, options])
     if name == "agg":
         own_options = {key: partial(_entry, each) if callable(each) else each for key, each in own_options.items()}
     return _of_job(recipe.take(*own_arguments, **own_options), recipe, operands)
@@ -306,7 +331,7 @@ class _Values(_Operators):
         return self._run(lambda x: cast(dict[str, Any], x._job_text()))
 
     def _job_text(self) -> dict[str, Any]:
-        return self._submission().job
+        return self._result().to_job()
 
     def submit(self) -> Job:
         """Starts the job, and returns once its snapshot is fixed. It can be fetched for a day, from anywhere."""
@@ -334,16 +359,16 @@ class _Values(_Operators):
 class _Shaped(_Values):
     __slots__ = ()
 
-    def _translated(self) -> Lazy[Any] | None:
+    def _result(self) -> Lazy[Any]:
         plans.catalog_of(*_premises(self))
         job: Lazy[Any] | None = recipes.translated(_recipe(self))
-        return None if job is None or rows.is_of_stored_cells(job) else job
-
-    def _result(self) -> Lazy[Any]:
-        return job if (job := self._translated()) is not None else OneJob(_bare(self)).reduced()
+        return OneJob(_bare(self)).reduced() if job is None or rows.is_of_stored_cells(job) else job
 
     def _job_text(self) -> dict[str, Any]:
-        return job.to_job() if (job := self._translated()) is not None else self._submission().job
+        try:
+            return self._result().to_job()
+        except UnlabelledError:
+            return self._submission().job
 
     def _submission(self) -> Submission:
         return running.submission(_bare(self))
@@ -382,10 +407,20 @@ class _Shaped(_Values):
     def sizes(self) -> Any:
         return self._measured().sizes
 
-    def __reduce_ex__(self, protocol: Any) -> Any:
+    def __reduce_ex__(self, _: object) -> Any:
         """Without the recipe, which has the store's token."""
-        plain = _bare(self)
-        return _shaped, (plain,)
+        return _shaped, (_bare(self),)
+
+    def _reindex_callback(self, aligner: Any, *arguments: Any, **options: Any) -> Any:
+        """xarray's functions align their operands by this."""
+        pairing.check(aligner.objects, aligner.exclude_dims)
+        return super()._reindex_callback(aligner, *arguments, **options)  # type: ignore[misc]
+
+    def __repr__(self) -> str:
+        return repr(_bare(self))
+
+    def _repr_html_(self) -> str:
+        return str(_bare(self)._repr_html_())
 
     def __getattr__(self, name: str) -> Any:
         if name in ("_made", "_cache") or name.startswith("__"):
@@ -410,7 +445,7 @@ class _Shaped(_Values):
             return _step("[]", operator.getitem, (self, key), {})
         plain = _bare(self)
         try:
-            found = plain[key]
+            found = clock.item(plain, key)
         except KeyError:
             if isinstance(job := recipes.translated(_recipe(self)), QueryDataset):
                 job[key]
@@ -448,7 +483,7 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
     @property
     def dt(self) -> Any:  # type: ignore[override]
         # xarray looks at the dates of other calendars themselves.
-        return _TimeFields(self, (loaded(_bare(self)) if self.dtype == object else _bare(self)).dt)
+        return _TimeFields(self, clock.dates(loaded(_bare(self)) if self.dtype == object else _bare(self)).dt)
 
 
 class Dataset(_Shaped, xr.Dataset):
@@ -627,11 +662,11 @@ class GroupBy(_Operators):
         grouped: Any,
         recipe: Recipe,
         values: Any,
+        premises: tuple[Node, ...],
         plain: Callable[[], Any] | None = None,
-        premises: tuple[Node, ...] = (),
     ) -> None:
         self._grouped, self._recipe, self._values, self._plain = grouped, recipe, values, plain or (lambda: grouped)
-        self._job, self._premises = recipe.job, premises or _premises(values)
+        self._job, self._premises = recipe.job, premises
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -668,7 +703,7 @@ class GroupBy(_Operators):
             raise in_xarray.as_refusal(error, recipes.attempted(recipe)[1]).with_traceback(
                 error.__traceback__
             ) from None
-        return _shaped(plain, recipe, is_of_labels=bool(recipe.origins) and not self._premises)
+        return _shaped(plain, recipe, is_of_labels=isinstance(self._values, _Shaped) and not self._premises)
 
     def _operation(self, reduction: str) -> str:
         kind = type(self._grouped).__name__.removeprefix("DataArray").removeprefix("Dataset")

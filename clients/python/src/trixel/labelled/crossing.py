@@ -14,7 +14,7 @@ from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.catalog import PinnedCoverage
 from trixel.cells.axes import microdegrees
 from trixel.errors import Refused, bad_job
-from trixel.jobs import Submission
+from trixel.jobs import Submission, as_in_numpy
 from trixel.labelled.methods import node_of
 from trixel.labelled.sources import nodes_in
 from trixel.lazy import evaluation, graph, plans, tables
@@ -104,7 +104,7 @@ class OneJob:
                 found[name] = array.copy(data=np.array(np.broadcast_to(values, array.shape)))
             return xr.Dataset(found, attrs=result.attrs)
 
-        return Submission(self._catalog, query, finish=finish, no_file=refusal)
+        return as_in_numpy(self._catalog, query, finish=finish, no_file=refusal)
 
 
 def _as_reduced(node: Node) -> Node:

@@ -139,7 +139,7 @@ def _computed(job: Lazy[Any], query: Query, limit: int, only_where: Expression |
         reduction = grouping.as_table(replace(query, entries=own), only_where)
     else:
         reduction = grouping.in_own_dimensions(query)
-    result = as_in_numpy(job._catalog, reduction, max(1, limit))
+    result = as_in_numpy(job._catalog, reduction).compute(max(1, limit))
     if shape.is_swath:
         result = result.drop_vars("cell").rename_dims(cell=ROW)
         # A condition on levels gives them those too.

@@ -10,11 +10,11 @@ import xarray as xr
 
 from trixel.catalog import Catalog
 from trixel.errors import Refused
-from trixel.jobs import Submission
+from trixel.jobs import Submission, as_in_numpy, warn
 from trixel.labelled.crossing import OneJob, UnlabelledError, in_jobs_terms
 from trixel.labelled.methods import node_of
 from trixel.labelled.sources import nodes_in
-from trixel.lazy import evaluation, plans
+from trixel.lazy import evaluation, graph, plans
 from trixel.lazy.duck import Deferred
 from trixel.lazy.evaluation import Run
 from trixel.lazy.graph import Node, Reduced, Step, View
@@ -28,6 +28,12 @@ def computed(plain: Any, max_bytes: int) -> Any:
         result = plain.compute()
     finally:
         evaluation.run.reset(token)
+    if (
+        not any(each.size for each in _views_of_cells(plain))
+        and any(_views_of_cells(plain))
+        and all(plain.sizes.values())
+    ):
+        warn(["The job scanned no cell, since the selection has none."])
     shared = {
         name: each
         for name, each in next(iter(run.attributes), {}).items()
@@ -36,6 +42,10 @@ def computed(plain: Any, max_bytes: int) -> Any:
     return result.assign_attrs(
         {name: shared[name] for name in ("job", "job_id", "snapshot", "snapshot_id") if name in shared}
     )
+
+
+def _views_of_cells(plain: Any) -> list[View]:
+    return [each for each in graph.walk(*nodes_in(plain)) if isinstance(each, View) and isinstance(each.source, Source)]
 
 
 def explained(plain: Any) -> dict[str, Any]:
@@ -70,7 +80,11 @@ def opened(plain: Any) -> xr.Dataset:
     whole: xr.Dataset = plain if isinstance(plain, xr.Dataset) else plain.to_dataset(name=plain.name or "value")
     if not (catalog := plans.catalog_of(*(nodes := nodes_in(whole)))):
         return whole
-    if not any(map(reads_cells, nodes)):
+    # What `compute` would finish on this machine is small, and must round alike.
+    jobs = plans.Plan(nodes).jobs
+    if all(isinstance(each, View) and each.source in jobs for each in nodes) or (
+        not any(map(reads_cells, nodes)) and jobs.keys() >= {*nodes}
+    ):
         try:
             return _labelled(OneJob(plain), plain).open()
         except Refused as error:
@@ -107,7 +121,7 @@ def _labelled(one: OneJob, plain: Any) -> Submission:
             found[name] = xr.DataArray(xr.Variable(array.dims, values._data, array.attrs), array.coords)
         return xr.Dataset(found, attrs=(plain.attrs if isinstance(plain, xr.Dataset) else {}) | result.attrs)
 
-    return Submission(job._catalog, job._query, finish=finish)
+    return as_in_numpy(job._catalog, job._query, finish=finish)
 
 
 def _places(result: xr.Dataset, array: xr.DataArray, dim: Hashable) -> Any:

@@ -96,7 +96,7 @@ def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current:
     warns = not _matches_in(query).isdisjoint(
         each for source in sources_of(*nodes) if source.placed for each in _matches_in(source.placed.query)
     )
-    result = as_in_numpy(catalog, query, limit, finish=lambda result: result, warns=warns, shows_id=shows_id)
+    result = as_in_numpy(catalog, query, finish=lambda result: result).compute(limit, warns=warns, shows_id=shows_id)
     current.attributes.append(result.attrs)
     return {node: at_places(result[f"value{n}"], node, placed) for n, (node, placed) in enumerate(nodes.items())}
 

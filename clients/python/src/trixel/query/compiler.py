@@ -225,12 +225,17 @@ class _Compiler:
         return replace(frame.cells, start=max(start, first), end=min(end, last), is_picked=False)
 
     def _masked_partner(self, node: Expression) -> Expression:
-        """A partner at the driver's own position or period is missing where it was not selected or had no data."""
+        """A partner is missing where it was not selected or had no data."""
         if not (isinstance(node, Variable) and node.join):
             return node
         source, options = node.join.source, dict(node.join.options)
         conditions = limits.earlier_selections(source, self._coverage) if options.get("match") == "cell" else []
-        if options.get("within", "0s") in ("0s", "bounds"):
+        is_at_once = options.get("within", "0s") in ("0s", "bounds")
+        if options.get("match") != "cell" and limits.earlier_selections(source, self._coverage):
+            node = empty_periods.only_with_cells(node)
+        if not is_at_once and (inside := empty_periods.partner_within_data(node, self._coverage)):
+            node = inside
+        else:
             as_driver = Aggregate((replace(node, join=None),), "max")
             conditions += self._within_data(source, [as_driver], None)
         for condition in conditions:

@@ -8,8 +8,8 @@ import numpy as np
 
 from trixel import times
 from trixel.query import limits
-from trixel.query.expression import Expression, Level
-from trixel.query.frames import CYCLES, Reduction, Stage, Stored
+from trixel.query.expression import Expression, Level, all_levels, walk
+from trixel.query.frames import CYCLES, Reduction, Source, Stage, Stored, Variable
 from trixel.query.limits import Coverage
 
 
@@ -18,16 +18,25 @@ def occurring(level: Level, frame: Reduction, formulas: Collection[Expression], 
     if level.dimension not in CYCLES:
         return level
     if level.dimension not in (frame.time, *(classes.name for classes in frame.classes)):
-        source = frame.cells.source
-        if isinstance(source, Stage) and isinstance(source.reduction, Reduction):
-            return occurring(level, source.reduction, limits.stage_formulas(formulas), coverage)
-        return level
+        return _in_stages(level, frame, formulas, coverage)
     if frame.has_periods or not frame.is_by_time_alone:
         return level
     # Classes go by a step's stamp, whatever the job reads.
     found = _members(level.dimension, frame, formulas if level.dimension == frame.time else (), coverage)
     values = tuple(each for each in level.values if each in found)
     return replace(level, values=values) if 0 < len(values) < len(level.values) else level
+
+
+def _in_stages(level: Level, frame: Reduction, formulas: Collection[Expression], coverage: Coverage) -> Level:
+    """Those members that all the variables along it have, whether they drive the job or are partners."""
+    read: dict[Source, list[Expression]] = {}
+    for each in walk(*formulas):
+        if isinstance(each, Variable) and not isinstance(each.content, str) and level.dimension in all_levels(each):
+            read.setdefault(each.join.source if each.join else frame.cells.source, []).append(each.content)
+    for source, own in (read or {frame.cells.source: limits.stage_formulas(formulas)}).items():
+        if isinstance(source, Stage) and isinstance(source.reduction, Reduction):
+            level = occurring(level, source.reduction, own, coverage)
+    return level
 
 
 def _members(dimension: str, frame: Reduction, formulas: Collection[Expression], coverage: Coverage) -> set[int]:

@@ -19,6 +19,7 @@ from trixel.query.frames import (
     CYCLES,
     SAME_CELL,
     Cells,
+    Grid,
     Join,
     Reduction,
     SavedPeriods,
@@ -91,6 +92,35 @@ def within_data(frame: Reduction, formulas: Collection[Expression], coverage: Co
                 frame, cells=replace(frame.cells, start=max(start, first), end=min(end, last), is_picked=False)
             )
     return frame
+
+
+def only_with_cells(partner: Variable) -> Variable:
+    """A stage's variable, which is missing in groups that no cell was selected for."""
+    assert isinstance(partner.content, Expression)
+    return replace(partner, content=call("if", _HAS_CELLS, partner.content, NULL))
+
+
+def partner_within_data(partner: Variable, coverage: Coverage) -> Variable | None:
+    """From a stage without the periods beyond its data, which could be the closest. None if it has no data at all."""
+    assert partner.join
+    source, formulas = partner.join.source, [replace(partner, join=None)]
+    if not source.shape.has_time or not (spans := _spans(source, formulas, coverage)):
+        return partner
+    ((first, last),) = spans.values()
+    if first >= last:
+        return None
+    if isinstance(source, Stage):
+        assert isinstance(source.reduction, Reduction)
+        stage = Stage(within_data(source.reduction, stage_formulas(formulas), coverage))
+        return replace(partner, join=replace(partner.join, source=stage))
+    steps = coverage.steps(source, ())
+    if first <= steps[0] and steps[-1] < last:
+        return partner
+    levels = coverage.levels(source)
+    stored = variable(partner.content, [levels[name] for name in partner.dimensions])
+    stage = Stage(Reduction(Cells(source, first, last), "step", Grid(source) if source.shape.space else None))
+    content = Aggregate((stored,), "max", (), frozenset())
+    return replace(partner, content=content, join=replace(partner.join, source=stage))
 
 
 def origin_of(source: Source) -> Reduction | Stored:
@@ -194,6 +224,17 @@ def within_saved(dataset: Stored, span: tuple[int, int], reader: Cells | None) -
     steps = Cells(dataset, first, last) if first < last else Cells(dataset, -1, 0)
     join = Join(Stage(Reduction(steps, "step")), (*SAME_CELL, ("within", "bounds")))
     return call(">", Variable((), (), _SAVED_CELLS, join), Number(0))
+
+
+def fills_gaps(formulas: Collection[Expression]) -> bool:
+    """Whether they may have values in groups without cells, though `with_gaps` has kept them from counts and sums."""
+
+    def with_no_totals(node: Expression) -> Expression:
+        if isinstance(node, Variable) and not isinstance(node.content, str):
+            return replace(node, content=rewrite(node.content, with_no_totals))
+        return NULL if isinstance(node, Call) and node.function == OR_ZERO else node
+
+    return not all(_is_missing(rewrite(each, with_no_totals)) for each in formulas)
 
 
 def _is_missing(node: Expression) -> bool:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from types import EllipsisType
 from typing import TypeAlias
 
-from trixel.errors import bad_job
+from trixel.errors import Refused, bad_job
 from trixel.query import logic
 from trixel.query.expression import NULL, OR_ZERO, Aggregate, Call, Expression, Text, all_levels, call, rewrite
 from trixel.query.frames import (
@@ -108,7 +108,36 @@ def _reduction(cells: Cells, keys: Keys, pooled: set[str], named: frozenset[str]
     reduction = Reduction(cells, time, space, None, keys.regrid, classes)
     if isinstance(keys.space, Degrees | Grid):
         left = [name for name in reduction.shape.space if name not in named]
+    _check_positions(reduction, left)
     return replace(reduction, keep=left[0]) if len(left) == 1 and reduction.shape.space == MAP else reduction
+
+
+def _check_positions(reduction: Reduction, kept: list[str]) -> None:
+    """Along an axis that a stage has pooled, the nodes give it the centre 0, and the whole extent."""
+    space, own = reduction.space, {*reduction.cells.source.shape.space}
+    if space is None or space == Grid(reduction.cells.source):
+        return
+    lacking = {*(kept if isinstance(space, Degrees | Grid) else MAP)} - own
+    if reduction.regrid:
+        lacking &= single_labels(reduction).keys()
+    if isinstance(space, Grid) and (reduction.regrid not in (None, "conservative") or not space.source.shape.space):
+        lacking |= own - {*space.source.shape.space}
+    if lacking:
+        raise without_position(lacking)
+
+
+def without_position(names: Iterable[str]) -> Refused:
+    return bad_job(
+        f"These values have no {' or '.join(sorted(names))}, since it was picked or pooled, and this needs their position."
+        " Keep it, as with a slice, or take this step first."
+    )
+
+
+def single_labels(frame: Reduction) -> dict[str, int]:
+    """Of the dimensions that a selection has dropped, here or in a stage that drives it."""
+    source = frame.cells.source
+    is_staged = isinstance(source, Stage) and isinstance(source.reduction, Reduction)
+    return (single_labels(source.reduction) if is_staged else {}) | dict(frame.cells.dropped)  # type: ignore[union-attr, arg-type]
 
 
 def reduced(pooling: Pooling, entries: Mapping[str, Expression]) -> Query:

@@ -1,4 +1,4 @@
-"""A job takes an infinity for missing, and numpy does not. So a result that xarray would spell says if it met one.
+"""A job takes an infinity for missing, and numpy does not. So a result says if it met one.
 
 Each entry that divides, or takes a logarithm or a power, gives `_MARK` in any group to which an infinity mattered.
 """
@@ -7,7 +7,8 @@ import sys
 from dataclasses import replace
 from functools import partial, reduce
 
-import xarray as xr
+import numpy as np
+from numpy.typing import NDArray
 
 from trixel.errors import Refused
 from trixel.query.expression import (
@@ -32,6 +33,7 @@ from trixel.query.frames import Reduction, Variable
 from trixel.query.model import Query
 
 _ZERO, _MARK = Number(0), Number(sys.float_info.max)
+_IN_TEXT = f", {_MARK.value!r}, "
 _GREATEST_EXPONENT = 709.78
 # No measurement is so large that this power of it overflows.
 _SAFE_POWER = 16
@@ -65,19 +67,33 @@ def marked(query: Query) -> Query:
     return replace(query, frame=replace(frame, classes=tuple(classes))).map(mark)
 
 
-def checked(result: xr.Dataset) -> xr.Dataset:
-    """The result of a query that was `marked`."""
-    for each in result.data_vars.values():
-        if (each.values == _MARK.value).any():
-            raise InfinityError(
-                "BAD_JOB",
-                "Some values are infinite, as after x / 0 or log(0), and the nodes have no infinities."
-                " Mask those cells first, as in x / y.where(y != 0).",
-            )
-        _, is_marked, formula = each.attrs.get("long_name", "").partition(f", {_MARK.value!r}, ")
-        if is_marked:
-            each.attrs["long_name"] = formula.removesuffix(")")
-    return result
+def alone(query: Query) -> Query | None:
+    """Only the marks of a query that was `marked`, for a result that does not pass this machine. None if it has none."""
+    marks = {
+        name: replace(each, arguments=(*each.arguments[:2], _ZERO))
+        for name, each in query.entries.items()
+        if isinstance(each, Call) and each.function == "if" and each.arguments[1] == _MARK
+    }
+    return replace(query, entries=marks) if marks else None
+
+
+def is_marked(job: str) -> bool:
+    return _IN_TEXT in job
+
+
+def without_mark(formula: str) -> str:
+    _, found, own = formula.partition(_IN_TEXT)
+    return own.removesuffix(")") if found else formula
+
+
+def check(values: NDArray[np.float64]) -> None:
+    """Some of the result of a job that `is_marked`."""
+    if (values == _MARK.value).any():
+        raise InfinityError(
+            "BAD_JOB",
+            "Some values are infinite, as after x / 0 or log(0), and the nodes have no infinities."
+            " Mask those cells first, as in x / y.where(y != 0).",
+        )
 
 
 def _any(*tests: Expression | None) -> Expression | None:

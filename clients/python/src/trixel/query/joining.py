@@ -7,8 +7,10 @@ from trixel.errors import bad_job
 from trixel.query import logic
 from trixel.query.expression import Call, Expression, Level, Text, call, rewrite
 from trixel.query.frames import Cells, Join, Stage, Variable
-from trixel.query.grouping import as_reduction
+from trixel.query.grouping import as_reduction, without_position
 from trixel.query.model import Query
+
+_BY_DISTANCE = ("nearest", "radius", "trixel")
 
 
 def partner_of(query: Query, dimension: str) -> Variable | None:
@@ -41,6 +43,9 @@ def of_partner(partner: Variable, formula: Expression) -> Expression:
 
 def matched(partner: Query, driver: Query, options: Mapping[str, str | float]) -> Query:
     cells, partner = partner.on_cells()
+    own, theirs = {*driver.on_cells()[0].source.shape.space}, {*cells.source.shape.space}
+    if lacking := theirs - own or ((own - theirs) if options["match"] in _BY_DISTANCE else set()):
+        raise without_position(lacking)
     variables = {
         name: entry for name, entry in partner.entries.items() if isinstance(entry, Variable) and not entry.join
     }

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from trixel import times
 from trixel.errors import bad_job
 from trixel.query.area import HALF_TURN, MICRO, TURN, Arc, Area, Box, wrapped
-from trixel.query.expression import Expression, Number, Text, call, walk
+from trixel.query.expression import Expression, Level, Number, Text, call, walk
 from trixel.query.frames import (
     MAP,
     Cells,
@@ -50,6 +50,8 @@ class Coverage(Protocol):
 
     def saved_origin(self, reduction: Reduction) -> int | None:
         """Where the first save's periods begin, if the job is a further save of these."""
+
+    def levels(self, dataset: Stored) -> dict[str, Level]: ...
 
     def box(self, dataset: Stored) -> Box | None: ...
 

@@ -3,6 +3,7 @@
 A job's test of a missing value is missing, as in SQL. numpy's is false, but for `!=`, and NaN itself is true.
 """
 
+from collections.abc import Sequence
 from functools import partial, reduce
 
 import numpy as np
@@ -45,23 +46,50 @@ def applied(function: str, *arguments: Expression) -> Expression:
         return call(logical, *map(truth, arguments))
     if function == "pow" and (arguments[0] == Number(1) or arguments[1] == _ZERO):
         return call("if", call("missing", call("pow", *arguments)), Number(1), Number(1))
+    if function == "pow" and not any(isinstance(each, Number) for each in arguments):
+        x, y = arguments
+        is_one = call("or", applied("==", x, Number(1)), applied("==", y, _ZERO))
+        return call("if", is_one, Number(1), call("pow", x, y))
     return divided(*arguments)[1] if function == "mod" else call(function, *arguments)
 
 
 def divided(x: Expression, y: Expression) -> tuple[Expression, Expression]:
     """numpy's whole quotient and remainder. Those are exact, though `x / 0.1` may round up to a whole number."""
     quotient = call("floor", call("/", x, y))
-    if not isinstance(y, Number) or abs(y.value) > 2**53 or (high := float(np.float32(y.value))) == y.value:
-        return quotient, call("mod", x, y)
     # The product with the divisor's leading bits is exact.
-    rest = call("-", call("-", x, call("*", quotient, Number(high))), call("*", quotient, Number(y.value - high)))
-    is_over = call("<" if y.value > 0 else ">", rest, _ZERO)
+    high: Expression
+    low: Expression
+    if not isinstance(y, Number):
+        scaled = call("*", y, Number(2**27 + 1))
+        low = call("-", y, high := call("-", scaled, call("-", scaled, y)))
+    elif abs(y.value) > 2**53 or (leading := float(np.float32(y.value))) == y.value:
+        return quotient, call("mod", x, y)
+    else:
+        high, low = Number(leading), Number(y.value - leading)
+    # Unlike a quotient, a remainder is NaN where the divisor is 0.
+    divisor = y if isinstance(y, Number) else call("if", call("!=", y, _ZERO), y, NULL)
+    whole = call("floor", call("/", x, divisor))
+    rest = call("-", call("-", x, call("*", whole, high)), call("*", whole, low))
+    is_over = (
+        call("<" if y.value > 0 else ">", rest, _ZERO)
+        if isinstance(y, Number)
+        else call("<", call("*", rest, y), _ZERO)
+    )
     return call("-", quotient, is_over), call("+", rest, call("*", is_over, y))
 
 
 def where(value: Expression, condition: Expression, other: Expression) -> Expression:
     """A plain mask stays one that the nodes can test without decoding, and that may become the job's `where`."""
     return call("if", unless_missing(truth(condition)) if other == NULL else truth(condition), value, other)
+
+
+def is_among(field: Expression, members: Sequence[float]) -> Expression:
+    """Of whole numbers. It is a balanced tree of their runs, since a job limits how many steps follow in a row."""
+    ordered = sorted(members)
+    if ordered[-1] - ordered[0] == len(ordered) - 1:
+        return call("and", call(">=", field, Number(ordered[0])), call("<=", field, Number(ordered[-1])))
+    half = len(ordered) // 2
+    return call("or", is_among(field, ordered[:half]), is_among(field, ordered[half:]))
 
 
 def total(value: Expression) -> Expression:

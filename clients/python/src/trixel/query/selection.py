@@ -1,5 +1,6 @@
 """`sel`: narrows a query's time, area and further dimensions by their labels."""
 
+import datetime
 import math
 import numbers
 from collections.abc import Iterable, Mapping
@@ -75,6 +76,9 @@ def _limits(name: str, label: Any) -> tuple[Any, Any]:
     if _is_list(label) or (isinstance(label, slice) and label.step is not None):
         raise bad_job(f"Select '{name}' by one label, or by a slice without a step.")
     first, last = (label.start, label.stop) if isinstance(label, slice) else (label, label)
+    if isinstance(label, slice) and type(last) is datetime.date:
+        # pandas ends the slice at that midnight.
+        last = datetime.datetime.combine(last, datetime.time())
     return _unwrapped(first), _unwrapped(last)
 
 

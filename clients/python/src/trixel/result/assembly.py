@@ -48,6 +48,29 @@ class MemoryTable:
             whole.reshape(-1)[first_group : first_group + len(part)] = part
 
 
+class NoTable:
+    """For a result that is only to be checked."""
+
+    def begin(self, header: Header) -> None:
+        pass
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None:
+        pass
+
+
+class _Checked:
+    def __init__(self, table: Table) -> None:
+        self._table = table
+
+    def begin(self, header: Header) -> None:
+        self._header = header
+        self._table.begin(header)
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None:
+        self._header.check(entries)
+        self._table.write(first_group, entries)
+
+
 def is_sparse(layout: LayoutProto) -> bool:
     return any(axis.WhichOneof("kind") in ("trixel_level", "cells") for axis in layout.axes)
 
@@ -57,7 +80,7 @@ class Assembly(ExitStack):
 
     def __init__(self, table: Table, scratch: str | None = None) -> None:
         super().__init__()
-        self._table = table
+        self._table = _Checked(table)
         self._scratch = scratch
         self._sparse: _SparseGroups | None = None
         self._writers = ThreadPoolExecutor(_WRITERS, "trixel-writer")

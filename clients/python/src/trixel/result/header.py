@@ -2,12 +2,14 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Any, Self, TypeAlias
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from trixel.query import infinities
 from trixel.v1.attribute_pb2 import AttributeProto
 from trixel.v1.result_pb2 import LayoutProto
 
@@ -43,12 +45,23 @@ class Header:
             coordinates[each.name] = xr.Variable(tuple(each.dimensions), shaped, attributes_of(each.attributes))
         sizes = {name: lengths[name] for name in message.entries[0].dimensions}
         entries = {each.name: attributes_of(each.attributes) for each in message.entries}
+        for each in entries.values():
+            each.update({"long_name": infinities.without_mark(each["long_name"])} if "long_name" in each else {})
         counts = [entry.name for entry in layout.entries if entry.is_count]
         return cls(sizes, coordinates, entries, counts, attributes_of(message.attributes))
 
     @property
     def shape(self) -> tuple[int, ...]:
         return tuple(self.sizes.values())
+
+    def check(self, entries: Iterable[Values]) -> None:
+        """Refuses values to which an infinity has mattered."""
+        for each in entries if self._is_marked else ():
+            infinities.check(each)
+
+    @cached_property
+    def _is_marked(self) -> bool:
+        return infinities.is_marked(str(self.attributes.get("job")))
 
     def with_last(self, labels: NDArray[np.int64]) -> Self:
         """The nodes leave a sparse dimension empty, since its labels are known only once all groups have come."""

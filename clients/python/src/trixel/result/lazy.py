@@ -43,7 +43,7 @@ class _Chunks:
     """The nodes see a result as periods by categories by places, and a chunk is a box in that. Thread-safe."""
 
     def __init__(self, header: Header, sides: list[int], chunking: Chunking, fetch: Fetch) -> None:
-        self.shape = header.shape
+        self.shape, self._header = header.shape, header
         self._entries = len(header.entries)
         self._fetch = fetch
         self._axes = [[axis for axis, own in enumerate(sides) if own == side] for side in range(3)]
@@ -108,6 +108,7 @@ class _Chunks:
 
         chunks = {index: np.empty((self._entries, *extent(index))) for index in indices}
         self._fetch(indices, accept)
+        self._header.check(chunks.values())
         return chunks
 
     def _remember(self, chunks: dict[int, Values]) -> None:
