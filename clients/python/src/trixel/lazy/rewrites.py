@@ -1,6 +1,7 @@
 """Other graphs with the same values, for what one job cannot do as it stands."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
@@ -42,6 +43,8 @@ def too_large(roots: Sequence[Node]) -> dict[Node, Node]:
     """The parts of a formula that are to be stages, so that the rest is small enough."""
     sizes: dict[Node, int] = {}
     found: dict[Node, Node] = {}
+    steps = graph.walk(*roots, into=lambda each: isinstance(each, Cellwise | Scanned))
+    uses = Counter(each for step in steps if isinstance(step, Cellwise | Scanned) for each in step.inputs)
 
     def size(node: Node) -> int:
         if node not in sizes:
@@ -53,6 +56,9 @@ def too_large(roots: Sequence[Node]) -> dict[Node, Node]:
                 found[largest], sizes[largest] = largest, 1
                 own = [sizes[each] for each in node.inputs]
             sizes[node] = 1 + times_written * sum(own)
+            if uses[node] > 2 and sizes[node] * (uses[node] - 1) > _MAX_TREE:
+                # Such as the mean in each term of a variance.
+                found[node], sizes[node] = node, 1
         return sizes[node]
 
     for root in roots:
