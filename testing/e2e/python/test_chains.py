@@ -1,84 +1,204 @@
-"""Random chains of selections, masks and reductions give xarray's answer."""
+"""Random chains of steps give xarray's answer by every way of running, through saves, refreshes and ingests."""
+
+from itertools import count
 
 import numpy as np
-import pandas as pd
 import pytest
 import xarray as xr
 
-from harness.notebook_data import grid
+import trixel as tx
+from harness import chains
+from harness.chains import assert_same, value_of
 
-pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::trixel.CoverageWarning")
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::FutureWarning", "ignore::UserWarning")
 
-TIMES = pd.date_range("2020-01-05", periods=18, freq="25D")
-# As a file would have each: its latitudes, its longitudes and its levels.
-AXES = {
-    "globe": ([60, 20, -20, -60], np.arange(0, 360, 60), [1000.0, 850, 500, 200]),
-    "pacific": (np.float32([10.1, 20.4, 40.1]), np.float32([150.1, 170.3, 190.4, 210.7]), np.float32([0.1, 0.3, 0.7])),
-    "europe": ([40, 50, 60], [-20, -10, 0, 10, 20], [3, 1, 4, 2]),
-}
+DATASETS = chains.datasets()
+KEPT_BACK = 6
+NUMBERS = count()
 
 
 @pytest.fixture(scope="module")
 def data():
-    def mixed(lat, lon, levels):
-        both = grid(1, ["v"], lat, lon, time=TIMES, lev=levels).assign(grid(2, ["pr"], lat, lon, time=TIMES))
-        return both.assign_coords(lat=both.lat.copy(data=lat), lon=both.lon.copy(data=lon))
-
-    return {name: mixed(*axes) for name, axes in AXES.items()}
+    return {"zones": chains.zones()}
 
 
-def draw_selection(x, random):
-    name = str(random.choice(list(x.dims)))
-    labels = [repr(str(label)[:10]) if name == "time" else str(label) for label in x[name].values]
-    if name in ("lev", "month") and random.random() < 0.4:
-        some = random.permutation(labels)[: random.integers(1, 4)]
-        return f"x.sel({name}={some[0]}, **drop)" if len(some) == 1 else f"x.sel({name}=[{', '.join(some)}])"
-    ends = random.integers(len(labels), size=2)
-    ends = [labels[end] if random.random() < 0.6 else "None" for end in (ends if name == "month" else sorted(ends))]
-    if x[name].dtype == np.float32 and name != "lev":
-        ends = [end if end == "None" else str(float(np.float32(end))) for end in ends]
-    return f"x.sel({name}=slice({', '.join(ends)}))"
+@pytest.fixture
+def random(random, request):
+    return random.spawn(len(DATASETS))[list(DATASETS).index(request.node.callspec.params["name"])]
 
 
-def draw_step(x, random):
-    """As a formula of `x`, so that a failure can be run again by hand."""
-    dims = [str(name) for name in random.permutation(list(x.dims))[: random.integers(1, 3)]]
-    reduce = random.choice(["max({})", "mean({})", "count({})", "sum({})"]).format
-    steps = [draw_selection(x, random)] * 4 + [f"x.{reduce(f'{dims},')}"] * 3 + ["x.where(x > 3.01)"]
-    if isinstance(x, xr.Dataset):
-        steps += ["x.v", "x.pr", "x.v - x.pr", "x.pr.where(x.v > 5.01)", "x.where(x.v > 5.01)"]
-    if "lev" in x.dims:
-        steps += ["x - on(x.min('lev'), x)"]
-    if "time" in x.dims:
-        steps += [f"x.resample(time='QS-DEC').{reduce('')}", "x - on(x.max('time'), x)"]
-        steps += [f"x.groupby('time.month').{reduce('')}"] * (len(set(x.time.dt.month.values)) == 12)
-    return str(random.choice(steps))
+class Growing:
+    """A dataset in the store and its model, to which steps come one by one."""
+
+    def __init__(self, store, name, kept_back):
+        self.store, self.whole, self.name = store, DATASETS[name], f"{name}_{next(NUMBERS)}"
+        self.steps = self.whole.sizes["time"] - kept_back
+        store.ingest(self.name, self.whole.isel(time=slice(self.steps)), create=True)
+
+    def grow(self):
+        self.store.ingest(self.name, self.whole.isel(time=[self.steps]))
+        self.steps += 1
+
+    def model(self):
+        plain = chains.model_of(self.whole.isel(time=slice(self.steps)))
+        return plain, chains.names_for(plain, chains.zones().zone)
+
+    def lazy(self):
+        dataset = self.store[self.name]
+        return dataset, chains.names_for(dataset, self.store["zones"].zone, tx)
 
 
-IN_XARRAY = {"drop": {"drop": True}, "on": lambda p, x: p}
-IN_TRIXEL = {"drop": {}, "on": lambda p, x: p.match_cell(x)}
+def after(chain, x, names):
+    for step in chain:
+        x = value_of(step, x, names)
+    return x
 
 
-@pytest.mark.parametrize("name", AXES)
-def test_random_chains_agree_with_xarray(store, data, random, job_count, name):
-    def run(lazy, chain):
-        for step in chain:
-            lazy = eval(step, IN_TRIXEL | {"x": lazy})
-        return lazy.max([]).compute()
+def check_compute(x, wanted, _):
+    assert_same(x.compute(), wanted)
 
-    random = random.spawn(len(AXES))[list(AXES).index(name)]
-    for _ in range(2 * job_count):
-        x, chain = data[name], []
-        while x.dims and all(x.sizes.values()) and len(chain) < random.integers(3, 8):
-            chain.append(draw_step(x, random))
-            x = eval(chain[-1], IN_XARRAY | {"x": x})
-        print(chain)
-        if not all(x.sizes.values()):
-            assert dict(run(store[name], chain).sizes) == dict(x.sizes)
+
+def check_values(x, wanted, _):
+    for name in wanted if isinstance(wanted, xr.Dataset) else [None]:
+        own, theirs = (x[name], wanted[name]) if name else (x, wanted)
+        assert_same(xr.DataArray(own.values, {dim: own[dim].values for dim in own.indexes}, own.dims), theirs)
+
+
+def check_open(x, wanted, _):
+    assert_same(x.open().load(), wanted)
+
+
+def check_submit(x, wanted, _):
+    assert_same(x.submit().result(), wanted)
+
+
+def check_download(x, wanted, folder):
+    assert_same(xr.load_dataset(x.download(folder / "chain.nc")), wanted, is_a_jobs=True)
+
+
+def check_save(x, wanted, _):
+    assert_same(x.save(f"saved_{next(NUMBERS)}").compute(), wanted, is_a_jobs=True)
+
+
+def check_agg(x, wanted, _):
+    if isinstance(wanted, xr.DataArray):
+        found = x.agg(n="count", total=lambda v: (v * 1.0).fillna(7).sum()).compute()
+        assert_same(found, xr.Dataset({"n": wanted.count(), "total": (wanted * 1.0).fillna(7).sum()}))
+
+
+def check_boxes(x, wanted, _):
+    if isinstance(wanted, xr.DataArray) and {"lat", "lon"} <= {*wanted.coords}:
+        found = x.groupby(tx.degrees(90)).count([each for each in x.dims if each not in ("lat", "lon")]).compute()
+        boxes = (wanted.lat >= 0) * 4 + wanted.lon.astype(float) % 360 // 90
+        totals = found.groupby((found.lat >= 0) * 4 + found.lon % 360 // 90).sum(...)
+        for box in range(8):
+            assert totals.to_series().get(box, 0) == wanted.where(boxes == box).count()
+
+
+# These may refuse what no one job can give.
+OF_ONE_JOB = [check_submit, check_download, check_save, check_agg, check_boxes]
+ALWAYS = [check_compute, check_values, check_open]
+
+
+class Tally:
+    def __init__(self):
+        self.failures, self.refused, self.answered = [], 0, 0
+
+    def check(self, what, check, *, may_refuse):
+        try:
+            check()
+            self.answered += 1
+        except Exception as error:
+            if may_refuse and isinstance(error, tx.Refused):
+                self.refused += 1
+                print(f"refused {what}: {error}")
+            else:
+                self.failures.append(f"{what}: {type(error).__name__}: {str(error)[:400]}")
+
+    def assert_sound(self):
+        assert not self.failures, "\n".join(self.failures)
+        assert self.answered > self.refused
+
+
+@pytest.mark.parametrize("name", DATASETS)
+def test_every_way_of_running_gives_xarrays_answer(store, random, job_count, tmp_path, name):
+    dataset, tally = Growing(store, name, 0), Tally()
+    for _ in range(job_count):
+        chain, wanted = chains.draw_chain(*dataset.model(), random)
+        for way in check_compute, random.choice(ALWAYS[1:]), *random.choice(OF_ONE_JOB, 2, replace=False):
+            tally.check(
+                f"{way.__name__} of {chain}",
+                lambda way=way, chain=chain, wanted=wanted: way(after(chain, *dataset.lazy()), wanted, tmp_path),
+                may_refuse=way in OF_ONE_JOB,
+            )
+    tally.assert_sound()
+
+
+@pytest.mark.parametrize("name", DATASETS)
+def test_an_ingest_between_the_steps_is_in_the_answer(store, random, job_count, tmp_path, name):
+    tally = Tally()
+    for number in range(job_count // 4):
+        dataset = Growing(store, name, KEPT_BACK) if number % KEPT_BACK == 0 else dataset  # noqa: F821
+        chain, old = chains.draw_chain(*dataset.model(), random)
+        cut, (x, names), way = random.integers(len(chain) + 1), dataset.lazy(), random.choice(ALWAYS + OF_ONE_JOB)
+        x = after(chain[:cut], x, names)
+        dataset.grow()
+        try:
+            answers = [after(chain, *dataset.model())]
+        except (KeyError, ValueError):
             continue
-        found, wanted = run(store[name], chain).reset_coords(drop=True), x
-        wanted = wanted.assign_coords({each: x[each].astype(str).astype(float) for each in {"lat", "lon"} & {*x.dims}})
-        if "lat" in wanted.dims:
-            # A job's own spellings give rising latitudes. Any other order must be xarray's.
-            wanted = wanted.sortby("lat") if found.indexes["lat"].is_monotonic_increasing else wanted
-        xr.testing.assert_allclose(found, wanted, rtol=1e-9, atol=1e-9, check_dim_order=False)
+        # Steps that were picked by their position stay the same ones.
+        answers += [old] * any("isel(time" in step for step in chain)
+
+        def check(x=x, rest=chain[cut:], names=names, way=way, answers=answers):
+            try:
+                way(after(rest, x, names), answers[-1], tmp_path)
+            except (AssertionError, KeyError):
+                way(after(rest, x, names), answers[0], tmp_path)
+
+        tally.check(f"{way.__name__} of {chain[:cut]}, an ingest, and {chain[cut:]}", check, may_refuse=True)
+    tally.assert_sound()
+
+
+@pytest.mark.parametrize("name", DATASETS)
+def test_a_saved_result_goes_on_as_the_values_would(store, random, job_count, tmp_path, name):
+    dataset, tally = Growing(store, name, 0), Tally()
+    for _ in range(job_count // 4):
+        (plain, names), (lazy, own) = dataset.model(), dataset.lazy()
+        first = random.choice(["x.mean('time')", "x.resample(time='QS-DEC').max()", "x.round()", "x.max('lon')"])
+        plain, saved = value_of(first, plain[["pr", "v"]], names), f"saved_{next(NUMBERS)}"
+        chain, wanted = chains.draw_chain(plain, names, random)
+
+        def check(first=first, lazy=lazy, own=own, saved=saved, chain=chain, wanted=wanted):
+            both = {key: value_of(first, lazy[key], own).save(saved + key)[key] for key in ("pr", "v")}
+            x = both[chain[0][2:]] if chain[0] != "x" else both["pr"].to_dataset().assign(v=both["v"])
+            check_compute(after(chain[1:], x, own), wanted, tmp_path)
+
+        tally.check(f"{first}, a save, and {chain}", check, may_refuse=False)
+    tally.assert_sound()
+
+
+@pytest.mark.parametrize("name", DATASETS)
+def test_a_refresh_replaces_its_own_steps_and_no_others(store, random, job_count, name):
+    dataset, tally = Growing(store, name, 0), Tally()
+    plain, names = dataset.model()
+    months = np.unique(plain.time.dt.strftime("%Y-%m"))
+    for _ in range(job_count // 4):
+        selections = [f"x.sel(time=slice('{each}', '{each}'))" for each in random.choice(months, 2, replace=False)]
+        chain = ["x.pr"]
+        while len(chain) < 3:
+            step = chains.draw_step(plain.pr, random)
+            chain += [step] * ("time" not in step or "dt." in step or "'MS'" in step)
+
+        def check(chain=chain, selections=selections, saved=f"saved_{next(NUMBERS)}"):  # noqa: B008
+            try:
+                parts = [after([each, *chain], plain, names) for each in selections]
+            except (KeyError, ValueError, TypeError, IndexError, AttributeError):
+                return
+            for each in selections * all("time" in part.dims and part.size for part in parts):
+                found = after([each, *chain], *dataset.lazy()).save(saved)
+                if each == selections[-1]:
+                    assert_same(found.compute(), xr.concat(parts, "time"), is_a_jobs=True)
+
+        tally.check(f"saves of {selections} and {chain}", check, may_refuse=True)
+    tally.assert_sound()

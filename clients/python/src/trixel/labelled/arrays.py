@@ -89,7 +89,7 @@ def _shaped(plain: Any, recipe: Recipe | None = None, *, is_of_labels: bool = Fa
     return result
 
 
-def _remember(x: _Shaped, recipe: Recipe | None) -> None:
+def _remember(x: Any, recipe: Recipe | None) -> None:
     object.__setattr__(x, "_made", recipe and (recipe.giving(x), in_place.state_of(x)))
 
 
@@ -572,7 +572,7 @@ class Unshaped(_Values):
         if name == "dt":
             return _TimeFields(self, self._job.dt)
         if name == "data_vars":
-            return {key: self[key] for key in self._job.data_vars}
+            return {key: self._part(operator.itemgetter(key)) for key in self._job.data_vars}
         is_own = hasattr(type(self._job), name) or (kind is xr.Dataset and name in self._job)
         known = inspect.getattr_static(type(self._job) if is_own else kind, name, None)
         if inspect.isfunction(known):

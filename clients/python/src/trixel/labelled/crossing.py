@@ -133,7 +133,7 @@ def in_jobs_terms(plain: Any, name: str) -> Values | None:
         if source.placed and (level := source.placed.query.levels().get(name)):
             known = pd.Index(labels_of(level))
             if known.is_unique and ((places := known.get_indexer(pd.Index(own))) >= 0).all():
-                return np.array(level.values, float)[places]
+                return np.asarray(np.array(level.values, float)[places])
     return own.astype(float) if own.dtype.kind in "iuf" else None
 
 

@@ -16,7 +16,7 @@ def _variables(x: Any) -> dict[Any, xr.Variable]:
 
 
 def _digest(values: Values) -> int:
-    return zlib.crc32(values.tobytes() if values.dtype.kind in "OmM" else np.ascontiguousarray(values))
+    return zlib.crc32(values.tobytes() if values.dtype.kind in "OmM" else np.ascontiguousarray(values).data)
 
 
 def state_of(x: Any) -> tuple[Any, ...]:

@@ -73,7 +73,7 @@ def under_labels(job: Lazy[Any], like: Any, cells: Placed, premises: Sequence[No
         own = replace(query, entries={name: entry})
         numbers = {key: xr.Variable([key], np.array(occurring[key].values, float)) for key in own.levels()}
         labels = {
-            key: xr.Variable(each.dims, np.reshape(in_jobs_terms(like, key), each.shape))
+            key: xr.Variable(each.dims, np.asarray(in_jobs_terms(like, key)).reshape(each.shape))
             for key, each in places.items()
         }
         sizes = {dim: like.sizes[dim] for dim in like.dims if dim in along and dim == "time"}

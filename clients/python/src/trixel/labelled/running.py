@@ -130,7 +130,7 @@ def _places(result: xr.Dataset, array: xr.DataArray, dim: Hashable) -> Any:
         return slice(None) if dim in array.dims else 0
     if dim not in GRID and array.sizes[dim] == result.sizes[dim]:
         return slice(None)
-    own, wanted = (pd.Index(in_jobs_terms(each, str(dim))) for each in (result, array))
+    own, wanted = (pd.Index(np.asarray(in_jobs_terms(each, str(dim)))) for each in (result, array))
     places = own.get_indexer(wanted)
     assert (places >= 0).all(), f"The job's result lacks a label of {dim!r}."
     return slice(None) if np.array_equal(places, np.arange(len(own))) else places

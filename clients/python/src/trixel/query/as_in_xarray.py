@@ -49,7 +49,7 @@ class Finish(NamedTuple):
 def _as_dates(days: xr.Variable, calendar: str) -> xr.Variable:
     encoding = {"units": "milliseconds since 1970-01-01", "calendar": calendar}
     millis = xr.Variable(days.dims, np.rint(days.values * times.DAY), days.attrs | encoding)
-    return xr.decode_cf(xr.Dataset({"dates": millis})).dates.variable.load()
+    return xr.decode_cf(xr.Dataset({"dates": millis})).variables["dates"].load()
 
 
 def _is_a_time(node: Expression) -> bool:

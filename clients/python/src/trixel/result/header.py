@@ -45,8 +45,9 @@ class Header:
             coordinates[each.name] = xr.Variable(tuple(each.dimensions), shaped, attributes_of(each.attributes))
         sizes = {name: lengths[name] for name in message.entries[0].dimensions}
         entries = {each.name: attributes_of(each.attributes) for each in message.entries}
-        for each in entries.values():
-            each.update({"long_name": infinities.without_mark(each["long_name"])} if "long_name" in each else {})
+        for attributes in entries.values():
+            if "long_name" in attributes:
+                attributes["long_name"] = infinities.without_mark(attributes["long_name"])
         counts = [entry.name for entry in layout.entries if entry.is_count]
         return cls(sizes, coordinates, entries, counts, attributes_of(message.attributes))
 
