@@ -1,4 +1,4 @@
-"""A dataset's coordinates come without their bounds, so each notes where those are. An ingest gets them back by that."""
+"""A dataset's coordinates come without their bounds, so each notes where those are, for an ingest to fetch them."""
 
 import re
 from typing import NamedTuple

@@ -5,7 +5,9 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,16 +32,31 @@ import org.trixel.model.time.TimeRange;
  * @param fingerprint equal for jobs that differ only in their own and their stages' {@code time}
  */
 public record SavedJob(Stage stage, String fingerprint) {
+    private static final String GUARD_START = "if(count(1) > 0, ";
+    private static final String GUARD_END = ", null)";
+
     /** Refuses a job that could be no stage, or whose range starts or ends inside a period. */
     public static SavedJob of(String dataset, Job job, String regionsGeoJson, Map<String, Long> overlaps) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        Map<String, Object> parts = withoutTime(job.spec());
-        parts.put("with", Maps.transformValues(job.spec().stages(), SavedJob::withoutTime));
-        add(List.of(parts, regionsGeoJson), hasher);
-        SavedJob saved =
-                new SavedJob(Stage.of(dataset, job, overlaps), hasher.hash().toString());
+        SavedJob saved = new SavedJob(Stage.of(dataset, job, overlaps), fingerprintOf(job.spec(), regionsGeoJson, false));
         saved.checkInStepWith(saved.origin());
         return saved;
+    }
+
+    /**
+     * Whether another job differs only in its times, and in whether a count or sum of a period without cells is 0 or
+     * missing. The Python client saves the one, and gives the other to be run where every period has cells.
+     */
+    public boolean isButForEmptyPeriods(String text) {
+        JobSpec own = stage.job().spec();
+        return own.regionsFile().isEmpty() && fingerprintOf(own, "", true).equals(fingerprintOf(JobSpec.parse(text), "", true));
+    }
+
+    private static String fingerprintOf(JobSpec spec, String regionsGeoJson, boolean dropsGuards) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        Map<String, Object> parts = compared(spec, dropsGuards);
+        parts.put("with", Maps.transformValues(spec.stages(), each -> compared(each, dropsGuards)));
+        add(List.of(parts, regionsGeoJson), hasher);
+        return hasher.hash().toString();
     }
 
     /** The job's own; {@link TimeRange#ALWAYS} if its driver is timeless. */
@@ -192,10 +209,39 @@ public record SavedJob(Stage stage, String fingerprint) {
                         .toList());
     }
 
-    private static Map<String, Object> withoutTime(JobSpec spec) {
+    private static Map<String, Object> compared(JobSpec spec, boolean dropsGuards) {
         Map<String, Object> parts = spec.toMap();
         parts.remove("time");
+        if (dropsGuards && parts.get("compute") instanceof Map<?, ?> formulas) {
+            parts.put("compute", Maps.transformValues(formulas, each -> withoutGuards(String.valueOf(each))));
+        }
         return parts;
+    }
+
+    /** With {@code x} for each {@code if(count(1) > 0, x, null)}. */
+    private static String withoutGuards(String formula) {
+        StringBuilder rest = new StringBuilder();
+        Deque<Boolean> areGuards = new ArrayDeque<>();
+        int at = 0;
+        while (at < formula.length()) {
+            if (formula.startsWith(GUARD_START, at)) {
+                areGuards.push(true);
+                at += GUARD_START.length();
+            } else if (formula.startsWith(GUARD_END, at) && Boolean.TRUE.equals(areGuards.peek())) {
+                areGuards.pop();
+                at += GUARD_END.length();
+            } else {
+                char letter = formula.charAt(at++);
+                rest.append(letter);
+                if (letter == '(') {
+                    areGuards.push(false);
+                } else if (letter == ')' && Boolean.TRUE.equals(areGuards.poll())) {
+                    // It has another value than null for an empty period.
+                    return formula;
+                }
+            }
+        }
+        return rest.toString();
     }
 
     /** The catalog keeps the result, so this must not change. */

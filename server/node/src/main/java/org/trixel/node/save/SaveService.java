@@ -208,7 +208,7 @@ public record SaveService(
                             ErrorCode.DATASET_EXISTS,
                             "Dataset '%s' exists, and was not made by --save. Choose another name.",
                             dataset.name()));
-            if (!first.getFingerprint().equals(job.fingerprint()) || !job.fits(dataset.schema())) {
+            if (!isSameJob(dataset, first, job) || !job.fits(dataset.schema())) {
                 throw new TrixelException(
                         ErrorCode.BAD_JOB,
                         "Dataset '%s' was saved by a job that differs from this one in more than its 'time'. See that with"
@@ -227,6 +227,14 @@ public record SaveService(
             job.checkInStepWith(first.getOrigin());
         });
         return found;
+    }
+
+    private boolean isSameJob(Dataset dataset, SavedDataset first, SavedJob job) {
+        return first.getFingerprint().equals(job.fingerprint())
+                || catalog.saves().liveSaves(dataset.id(), catalog.view().version()).stream()
+                        .limit(1)
+                        .flatMap(listed -> catalog.saves().jobOf(dataset.id(), listed).stream())
+                        .anyMatch(save -> job.isButForEmptyPeriods(save.getText()));
     }
 
     private void checkLevelsPairAlike(Dataset dataset, SavedJob job) {
