@@ -21,11 +21,11 @@ from trixel.api.operators import Operators, R
 from trixel.api.reductions import Reductions
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import NotFound, bad_job
-from trixel.jobs import MAX_BYTES, Job, Submission, as_in_numpy
+from trixel.jobs import MAX_BYTES, Job, Submission, as_in_numpy, save
 from trixel.query import grouping, joining, logic, longitudes, selection
 from trixel.query.aggregates import Formula
 from trixel.query.expression import HOLDS, NULL, OF_PARTNER, Call, Expression, Text, all_levels, call, number
-from trixel.query.frames import MAP, Cells, Reduction, Stored, public_name
+from trixel.query.frames import MAP, Cells, Stored, public_name
 from trixel.query.grouping import Dimensions
 from trixel.query.model import Query, aligned
 
@@ -56,17 +56,17 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     @property
     def lat(self) -> QueryArray:
         """The latitude of each cell's centre, in degrees. A matched partner has its own, as for `lon` and `time`."""
-        return self._coordinate("lat", lambda _: Text("lat"))
+        return self._coordinate("lat")
 
     @property
     def lon(self) -> QueryArray:
         """The longitude of each cell's centre, as its file labelled it: from 0 to 360, say."""
-        return self._coordinate("lon", lambda cells: longitudes.labels(cells, self._coverage()))
+        return self._coordinate("lon")
 
     @property
     def time(self) -> QueryArray:
         """Each cell's time, in days since 1970. It compares with dates, and has `dt.year` to `dt.minute`."""
-        return self._coordinate("time", lambda _: _TIME)
+        return self._coordinate("time")
 
     def sel(self, indexers: Mapping[str, Any] | None = None, /, **labels: Any) -> R:
         """Selects by label. Slices include both ends, and a partial date, such as "2015", is its whole period.
@@ -119,7 +119,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     def to_job(self) -> dict[str, Any]:
         """The one job that gives these values."""
-        return self._submission().job
+        return Submission(self._catalog, self._query).job
 
     def explain(self) -> dict[str, Any]:
         """Estimates the job's tiles, cells and bytes without running it."""
@@ -141,7 +141,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         """Makes the result a stored dataset, without its passing through this machine."""
         if self._catalog.is_view:
             raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
-        Submission(self._catalog, self._query, str(name)).save(str(name))
+        save(self._catalog, self._query, str(name))
 
     @property
     def values(self) -> Never:
@@ -163,12 +163,7 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         return views.summary(type(self).__name__.removeprefix("Query"), self._catalog, self._query)
 
     def _submission(self) -> Submission:
-        return Submission(self._catalog, self._query)
-
-    def _computed(self, max_bytes: int) -> xr.Dataset:
-        if isinstance(frame := (query := grouping.as_reduction(self._query)).frame, Reduction) and frame.is_xarrays:
-            return as_in_numpy(self._catalog, query, max_bytes)
-        return self._submission().compute(max_bytes)
+        return as_in_numpy(self._catalog, self._query)
 
     def _coverage(self) -> PinnedCoverage:
         return PinnedCoverage(self._catalog)
@@ -176,10 +171,13 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
     def _with(self, query: Query) -> R:
         return cast(R, type(self)(self._catalog, query))
 
-    def _coordinate(self, name: str, formula: Callable[[Cells], Expression]) -> QueryArray:
+    def _coordinate(self, name: str, *, of_partner: bool = True) -> QueryArray:
+        def formula(cells: Cells) -> Expression:
+            return longitudes.labels(cells, self._coverage()) if name == "lon" else Text(name)
+
         cells, query = self._query.on_cells()
         partner = joining.partner_of(query, name)
-        if not (partner and partner.join):
+        if not (of_partner and partner and partner.join):
             return self._field(name, formula(cells))
         source = partner.join.source
         if isinstance(source, Stored) and name in self._catalog.describe_again(source).query().entries:
@@ -315,7 +313,7 @@ class QueryArray(Lazy["QueryArray"]):
 
     def compute(self, *, max_bytes: int = MAX_BYTES) -> xr.DataArray:
         """Runs the job, unless its result would pass `max_bytes`. Interrupting this cancels the job."""
-        result = self._computed(max_bytes)
+        result = self._submission().compute(max_bytes)
         (array,) = result.data_vars.values()
         return array.assign_attrs(result.attrs)
 
@@ -357,7 +355,7 @@ class QueryDataset(Lazy["QueryDataset"]):
 
     def compute(self, *, max_bytes: int = MAX_BYTES) -> xr.Dataset:
         """Runs the job, unless its result would pass `max_bytes`. Interrupting this cancels the job."""
-        return self._computed(max_bytes)
+        return self._submission().compute(max_bytes)
 
     @overload
     def __getitem__(self, key: str) -> QueryArray: ...
