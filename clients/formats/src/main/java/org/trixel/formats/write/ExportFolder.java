@@ -1,5 +1,6 @@
 package org.trixel.formats.write;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.trixel.formats.export.ExportNote;
 import org.trixel.model.cells.CellSink;
+import org.trixel.model.cells.CellWindow;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
@@ -25,7 +27,7 @@ import ucar.nc2.iosp.Layout;
 
 /**
  * Writes an export as a folder of CF NetCDF files. They appear only once all are whole, and replace nothing but an earlier
- * export of the same dataset. Closing it before it is finished leaves the folder as it was. Thread-safe.
+ * export of the same dataset, and no part of a granule by another. Closing it before it is finished leaves the folder as it was. Thread-safe.
  */
 public final class ExportFolder implements CellSink, AutoCloseable {
     /** Not every reader takes the 4 GiB that NetCDF-3 allows a variable without records. */
@@ -38,6 +40,7 @@ public final class ExportFolder implements CellSink, AutoCloseable {
     private final long maxFixedBytes;
     private final StagingFolder staging;
     private final Set<String> names = new ConcurrentSkipListSet<>();
+    private volatile String federation = "";
 
     ExportFolder(Path folder, long maxFixedBytes) {
         this.folder = folder;
@@ -81,18 +84,23 @@ public final class ExportFolder implements CellSink, AutoCloseable {
     }
 
     @Override
+    public void comesFrom(String fingerprint) {
+        federation = fingerprint;
+    }
+
+    @Override
     public Path scratch() {
         return staging.scratch();
     }
 
     @Override
     public Sheet create(Dataset dataset, SnapshotName snapshot, Layout layout) {
-        String name = nameOf(dataset, layout.units().getFirst());
         try {
-            checkReplaceable(folder.resolve(name), dataset);
+            String name = nameBesideOtherParts(nameOf(dataset, layout.units().getFirst()), dataset, layout.window());
             names.add(name);
             Path path = Files.createFile(staging.output().resolve(name));
-            return ExportFile.create(path, new ExportHeader(dataset, snapshot, layout, name), maxFixedBytes);
+            return ExportFile.create(
+                    path, new ExportHeader(federation, dataset, snapshot, layout, name), maxFixedBytes);
         } catch (IOException e) {
             throw failure(e);
         }
@@ -131,23 +139,41 @@ public final class ExportFolder implements CellSink, AutoCloseable {
         };
     }
 
-    private static void checkReplaceable(Path file, Dataset dataset) throws IOException {
-        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !isExportOf(file, dataset.name())) {
+    /** Another name, if the file that is there has a part of the granule that this window leaves out. */
+    private String nameBesideOtherParts(String name, Dataset dataset, CellWindow window) throws IOException {
+        Path file = folder.resolve(name);
+        checkReplaceable(file, dataset);
+        if (!Files.exists(file) || window.holds(CellWindow.parse(ExportNote.extentIn(headOf(file))))) {
+            return name;
+        }
+        String other = "%s-%s.nc"
+                .formatted(
+                        MoreFiles.getNameWithoutExtension(file),
+                        Hashing.farmHashFingerprint64().hashString(window.text(), StandardCharsets.UTF_8));
+        checkReplaceable(folder.resolve(other), dataset);
+        return other;
+    }
+
+    private void checkReplaceable(Path file, Dataset dataset) throws IOException {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
+                && !(Files.isRegularFile(file) && ExportNote.beginsIn(headOf(file), federation, dataset.id()))) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "'%s' exists and is no export of dataset '%s', so it will not be replaced. Choose another folder.",
+                    "'%s' exists and is no export of dataset '%s', or is that of another dataset of this name, so it will not be replaced. Choose another folder.",
                     file,
                     dataset.name());
         }
     }
 
     private static boolean isExportOf(Path file, String dataset) throws IOException {
-        return Files.isRegularFile(file)
-                && MoreFiles.asByteSource(file)
-                        .slice(0, HEAD_BYTES)
-                        .asCharSource(StandardCharsets.ISO_8859_1)
-                        .read()
-                        .contains(ExportNote.openingOf(dataset));
+        return Files.isRegularFile(file) && headOf(file).contains(ExportNote.openingOf(dataset));
+    }
+
+    private static String headOf(Path file) throws IOException {
+        return MoreFiles.asByteSource(file)
+                .slice(0, HEAD_BYTES)
+                .asCharSource(StandardCharsets.ISO_8859_1)
+                .read();
     }
 
     private TrixelException failure(Exception cause) {
