@@ -1,23 +1,30 @@
 """Takes a step on plain xarray objects with lazy values."""
 
+import math
+import operator
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
 from functools import cache
-from typing import Any
+from importlib.util import find_spec
+from typing import Any, cast
 
 import numpy as np
 import xarray as xr
 from xarray.computation.rolling import Coarsen, Rolling
 from xarray.computation.weighted import Weighted
+from xarray.core import duck_array_ops
 from xarray.core.groupby import GroupBy
 
 from trixel.errors import Error, Refused, bad_job
 from trixel.labelled import clock, groups, methods, pairing, premises, selections, sources
+from trixel.lazy import graph
 from trixel.lazy.duck import Deferred
 from trixel.lazy.moves import LazyMaskError
 
 GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.LazyGroups
 ERRORS = TypeError, KeyError, IndexError, OverflowError, ValueError
+_OF_WINDOWS = "sum mean min max var std median".split()
+_OF_GROUPS = {name: name for name in (*_OF_WINDOWS, "count", "prod", "cumsum", "cumprod")}
+_OF_GROUPS |= {"all": "array_all", "any": "array_any"}
 # Their operands are labels, positions or things to compare, and are not aligned.
 _UNALIGNED = set("sel isel [] drop_sel interp interp_like assign_coords equals identical broadcast_equals copy".split())
 
@@ -59,6 +66,10 @@ def _taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], option
     if isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
         if (result := methods.replaced(name, arguments, options)) is not NotImplemented:
             return result
+    if isinstance(first, GroupBy) and name in ("prod", "cumsum", "cumprod"):
+        return _without_libraries(first, name, others, options)
+    if _is_a_large_broadcast(name, arguments):
+        arguments = first, *others = [_deferred(each) for each in arguments]
     # xarray cannot do some things with chunked arrays. Keys and indexers are then computed first, or else all.
     attempts: tuple[Callable[[], Any], ...] = (
         lambda: take(*arguments, **options),
@@ -67,9 +78,7 @@ def _taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], option
     )
     for attempt in attempts:
         try:
-            # flox would need the cells.
-            with xr.set_options(use_flox=False) if isinstance(first, GroupBy) else nullcontext():
-                result = attempt()
+            result = attempt()
             break
         except (*ERRORS, NotImplementedError) as error:
             is_of_chunks = any(each in str(error).lower() for each in ("chunk", "dask"))
@@ -100,6 +109,15 @@ def _with_paired_labels(name: str, arguments: Sequence[Any], options: dict[str, 
         return arguments, options
     found = dict(zip(map(id, own), pairing.paired([*leading, *own])[len(leading) :], strict=True))
     return mapped(lambda each: found.get(id(each), each), [arguments, options])
+
+
+def _is_a_large_broadcast(name: str, operands: Sequence[Any]) -> bool:
+    """A formula of labels, such as `dayofyear * lat * lon`, can be as large as all the cells."""
+    arrays = [each for each in operands if isinstance(each, xr.DataArray)]
+    if not (hasattr(operator, f"__{name}__") or name.startswith("numpy.")) or any(map(sources.nodes_in, arrays)):
+        return False
+    size = math.prod({dim: length for each in arrays for dim, length in each.sizes.items()}.values())
+    return size > max([graph.MAX_WRITTEN_OUT, *(each.size for each in arrays)])
 
 
 def _deferred(x: Any) -> Any:
@@ -148,12 +166,23 @@ def _reduced(
     if isinstance(grouped, Rolling) and not arguments and sources.nodes_in(x):
         if (result := methods.rolled(grouped, name, options)) is not NotImplemented:
             return result
-    # These libraries would need the cells.
-    with xr.set_options(use_numbagg=False, use_bottleneck=False, use_flox=False):
-        result = getattr(plain(), name)(*arguments, **options)
+    result = _without_libraries(plain(), name, arguments, options)
     if isinstance(grouped, Coarsen) and not arguments:
         return methods.coarsened(result, grouped, name, options)
     return result
+
+
+def _without_libraries(grouped: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    """flox, numbagg and bottleneck would need the cells. xarray's options could avoid them only for all threads."""
+    if isinstance(grouped, Rolling) and name in _OF_WINDOWS and not arguments and sources.nodes_in(grouped.obj):
+        if options.keys() <= {"keep_attrs", "ddof"}:
+            return cast(Any, grouped).reduce(getattr(np, f"nan{name}"), **options)
+    if isinstance(grouped, GroupBy) and name in _OF_GROUPS and find_spec("flox") and sources.nodes_in(grouped._obj):
+        if isinstance(grouped._obj, xr.Dataset):
+            options = {"numeric_only": name not in ("count", "all", "any", "min", "max")} | options
+        found = grouped.reduce(getattr(duck_array_ops, _OF_GROUPS[name]), *arguments, **options)
+        return found.assign_coords(grouped._obj.coords) if name.startswith("cum") else found
+    return getattr(grouped, name)(*arguments, **options)
 
 
 @cache

@@ -53,6 +53,25 @@ def _tanh(x: Expression) -> Expression:
     return _near_zero(x, 0, call("-", _ONE, call("/", _TWO, call("+", grown, _ONE))))
 
 
+def _whole_if_nearly(x: Expression) -> Expression:
+    """A logarithm or a root of a whole power is exact in numpy, and a quotient of two logarithms is not."""
+    whole = call("floor", call("+", x, Number(0.5)))
+    return call("if", call("<=", call("abs", call("-", x, whole)), call("*", call("abs", x), Number(4e-16))), whole, x)
+
+
+def _narrowed(x: Expression, dtype: np.dtype[Any]) -> Expression:
+    """Rounded to a shorter float, by Veltkamp's splitting. Too large a number is divided by 0, to be an infinity."""
+    kind = np.finfo(dtype)
+    scaled, shift = (
+        call("*", x, Number(2.0 ** (52 - kind.nmant) + 1)),
+        Number(1.5 * 2**52 * float(kind.smallest_subnormal)),
+    )
+    normal, tiny = call("-", scaled, call("-", scaled, x)), call("-", call("+", x, shift), shift)
+    limit = Number((float(kind.max) + 2.0**kind.maxexp) / 2)
+    rounded = call("if", call("<", call("abs", x), Number(float(kind.smallest_normal))), tiny, normal)
+    return call("if", call("<", call("abs", x), limit), rounded, call("/", x, _ZERO))
+
+
 def _power(x: Expression, y: Expression) -> Expression:
     return call("*", x, x) if y == _TWO else call("sqrt", x) if y == Number(0.5) else logic.applied("pow", x, y)
 
@@ -63,7 +82,7 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     np.power: _power,
     np.float_power: _power,
     np.fabs: lambda x: call("abs", x),
-    np.cbrt: lambda x: call("*", _sign(x), call("pow", call("abs", x), Number(1 / 3))),
+    np.cbrt: lambda x: call("*", _sign(x), _whole_if_nearly(call("pow", call("abs", x), Number(1 / 3)))),
     np.positive: lambda x: x,
     np.square: lambda x: call("*", x, x),
     np.reciprocal: lambda x: call("/", _ONE, x),
@@ -75,8 +94,8 @@ _FORMULAS: dict[Any, Callable[..., Expression]] = {
     np.arctan: lambda x: call("atan2", x, _ONE),
     np.arcsin: lambda x: call("atan2", x, _other_leg(x)),
     np.arccos: lambda x: call("atan2", _other_leg(x), x),
-    np.log10: lambda x: call("/", call("log", x), Number(math.log(10))),
-    np.log2: lambda x: call("/", call("log", x), Number(math.log(2))),
+    np.log10: lambda x: _whole_if_nearly(call("/", call("log", x), Number(math.log(10)))),
+    np.log2: lambda x: _whole_if_nearly(call("/", call("log", x), Number(math.log(2)))),
     np.log1p: lambda x: _near_zero(x, -0.5, call("log", call("+", _ONE, x))),
     np.expm1: lambda x: _near_zero(x, 0.5, call("-", call("exp", x), _ONE)),
     np.ceil: _ceiling,
@@ -129,6 +148,8 @@ def formula(step: Cellwise, arguments: list[Expression]) -> Expression | None:
     # A narrow whole number may wrap round.
     if step.dtype.kind in "iu" and step.dtype != np.int64 and kinds != {"b"}:
         return None
+    if function is cast and step.dtype.kind == "f" and not np.can_cast(step.arguments[0].dtype, step.dtype):
+        return _narrowed(arguments[0], step.dtype) if step.dtype.itemsize < 8 else arguments[0]
     if function is cast:
         return _whole_part(arguments[0]) if step.dtype.kind == "i" and kinds == {"f"} else arguments[0]
     if kinds == {"b"}:

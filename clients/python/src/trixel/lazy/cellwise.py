@@ -22,6 +22,9 @@ def node_of(value: Any) -> Node:
 
 def cellwise(function: Callable[..., Any], *operands: Any) -> Node:
     samples = [each if np.isscalar(each) else np.zeros(0, node_of(each).dtype) for each in operands]
+    if any(type(each) is float for each in operands) and (common := np.result_type(*samples)).kind == "f":
+        # Beside a shorter float, numpy takes a bare number to be one too.
+        operands = tuple(common.type(each) if type(each) is float else each for each in operands)
     return graph.cellwise(function, function(*samples).dtype, list(map(node_of, operands)))
 
 

@@ -1,7 +1,6 @@
 """Which step of a graph each of numpy's functions is. One that gives `NotImplemented` leaves that use to numpy."""
 
 import re
-import warnings
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, cast
@@ -30,7 +29,7 @@ def generalized(function: Any, signature: str, operands: Sequence[Any], **option
     if options.get("vectorize"):
         function = np.vectorize(function, signature=signature)
     if (dtypes := options.get("output_dtypes")) is None:
-        with warnings.catch_warnings(action="ignore"):
+        with np.errstate(all="ignore"):
             cores = [
                 np.ones([1] * len(loop) + list(x.shape[len(loop) :]), x.dtype)
                 for x, loop in zip(arguments, loops, strict=True)

@@ -23,6 +23,8 @@ Shape: TypeAlias = tuple[int, ...]
 # For each axis of a source, the compact positions along it. `UNUSED` stands where the value cannot matter.
 Index: TypeAlias = tuple[NDArray[np.intp], ...]
 UNUSED = -1
+# A local array is written out for further places only up to so many values.
+MAX_WRITTEN_OUT = 2**18
 # Each takes the value so far and the next, and has a start.
 SCANS: dict[str, tuple[Callable[..., Any], float]] = {
     "cumsum": (np.add, 0),
@@ -226,13 +228,16 @@ def take(node: Node, index: Index, shape: Shape) -> Node:
 
 def _taken(node: Node, index: Index, shape: Shape, taken: Callable[[Node], Node]) -> Node:
     match node:
-        case Local():
+        case Local() if _stays_small(node.values, index):
             return replace(node, shape=shape, values=gathered(node.values, index, len(shape)))
         case View():
             own = tuple(gathered(each, index, len(shape), UNUSED) for each in node.index)
+            if isinstance(node.source, Local):
+                return _taken(node.source, own, shape, taken)
             return _narrowed(replace(node, shape=shape, index=own))
         case Cellwise(function=np.where, arguments=[Local() as test, value, other]) if (
             value.dtype == other.dtype == node.dtype
+            and _stays_small(test.values, index)
             and len(used := np.unique(gathered(test.values, index, len(shape)))) == 1
         ):
             # All these places lie in one part of a concatenation, so the others need not be computed.
@@ -244,6 +249,11 @@ def _taken(node: Node, index: Index, shape: Shape, taken: Callable[[Node], Node]
             if is_whole and sum(axes[0] in varying(each) for each in index) == 1:
                 return replace(node, shape=shape, arguments=tuple(map(taken, node.arguments)), axis=axes[0])
     return View(shape, node.dtype, node, index)
+
+
+def _stays_small(compact: Values, index: Index) -> bool:
+    shape = np.broadcast_shapes(*(index[axis].shape for axis in varying(compact)))
+    return math.prod(shape) <= max(compact.size, MAX_WRITTEN_OUT, *shape)
 
 
 def _narrowed(view: View) -> View:
@@ -285,7 +295,9 @@ def take_along(node: Node, positions: Any, axis: int) -> Node:
 def cellwise(function: Callable[..., Any], dtype: Any, arguments: Sequence[Node]) -> Node:
     shape = np.broadcast_shapes(*(each.shape for each in arguments))
     arguments = [broadcast(each, shape) for each in arguments]
-    if len(known := [each.values for each in arguments if isinstance(each, Local)]) == len(arguments):
+    known = [each.values for each in arguments if isinstance(each, Local)]
+    most = max([MAX_WRITTEN_OUT, *(each.size for each in known)])
+    if len(known) == len(arguments) and math.prod(np.broadcast_shapes(*(each.shape for each in known))) <= most:
         with np.errstate(all="ignore"):
             return Local(shape, np.dtype(dtype), np.asarray(function(*known), dtype))
     return Cellwise(shape, np.dtype(dtype), tuple(arguments), function)

@@ -11,6 +11,8 @@ import numpy as np
 from trixel.lazy import graph
 from trixel.lazy.graph import Cellwise, Index, Local, Node, Opaque, Reduced, Scanned, Values, View, Windowed
 
+_OF_REPEATS = ("count", "sum", "mean", "min", "max")
+
 
 def picked(compact: Values, index: Index, ndim: int) -> Values:
     """As `graph.gathered`, with no copy if the index is a block."""
@@ -70,6 +72,10 @@ def _step(node: Node, inputs: list[Values]) -> Any:
         case Windowed():
             return _windowed(node, np.moveaxis(np.broadcast_to(inputs[0], node.shape), node.axis, 0))
         case Reduced():
+            if len(inputs) == 1 and inputs[0].size < node.arguments[0].size and node.function in _OF_REPEATS:
+                # It need not be written out along the axes on which it is the same.
+                copies = math.prod(node.arguments[0].shape[axis] for axis in node.axes if inputs[0].shape[axis] == 1)
+                return _reduced(node, inputs, []) * (copies if node.function in ("count", "sum") else 1)
             count = len(node.arguments)
             arguments = [np.broadcast_to(each, node.arguments[0].shape) for each in inputs[:count]]
             return _reduced(node, arguments, inputs[count:])
@@ -99,7 +105,7 @@ def _windowed(node: Windowed, values: Values) -> Any:
 
 def _reduced(node: Reduced, arguments: list[Values], keys: list[Values]) -> Any:
     lengths = [length if axis in node.axes else 1 for axis, length in enumerate(arguments[0].shape)]
-    shape = (*node.shape[: len(node.kept)], math.prod(lengths))
+    shape = (*(arguments[0].shape[axis] for axis in node.kept), math.prod(lengths))
     rows = [each.transpose(*node.kept, *node.axes).reshape(shape) for each in arguments]
     if not keys:
         return _pooled(node, *rows)

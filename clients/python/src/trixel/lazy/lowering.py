@@ -62,11 +62,20 @@ class _SharedVisitError(Exception):
     """One cell is visited for several places of the result, at which something else differs."""
 
 
-class _LargeTableError(LackingError):
-    def __init__(self, table: Local, user: Node, driver: drivers.Driver) -> None:
+class _LargeArrayError(LackingError):
+    def __init__(self, values: Values, user: Node) -> None:
         super().__init__(user)
+        self.operation += f" with a local array of {values.size:,} values, which store.ingest could send them"
+
+
+class _LargeTableError(_LargeArrayError):
+    def __init__(self, table: Local, user: Node, driver: drivers.Driver) -> None:
+        super().__init__(table.values, user)
         self.table, self.user, self.driver = table, user, driver
-        self.operation += f" with a local array of {table.values.size:,} values, which store.ingest could send them"
+
+
+def _is_of_cells(node: Node) -> bool:
+    return isinstance(node, View) and not isinstance(node.source, Local)
 
 
 class Lowering:
@@ -224,7 +233,7 @@ class _Job:
         steps = list(graph.walk(*node.inputs, into=is_written_out))
         if lacking := next((each for each in steps if not isinstance(each, Cellwise | Scanned | View | Local)), None):
             raise LackingError(lacking)
-        views = {x: lowering.placed(staged.get(x, x)) for x in steps if isinstance(x, View) or x in staged}
+        views = {x: lowering.placed(staged.get(x, x)) for x in steps if _is_of_cells(x) or x in staged}
         self._read_whole = views.keys()
         # A view that is nowhere used, such as a shift past the whole axis, has no cells.
         self._views = {view: each for view, each in views.items() if all(len(used(x)) for x in each.labels.values())}
@@ -337,15 +346,9 @@ class _Job:
             {*self._dimensions.get(axis, ())} & {*MAP} for axis in varying(values)
         ):
             return self._table_on_curves(values, known)
-        for axis in {*varying(values)} - self._fields.keys():
-            labels = self._driver.labels
-            self._fields[axis] = (
-                [Field(self._loops[axis], np.array(self._loops[axis].values, float))]
-                if axis in self._loops
-                else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
-            )
         try:
-            return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+            fields = [self._fields_along(axis) if axis in varying(values) else [] for axis in range(values.ndim)]
+            return tables.table(values, fields, known)
         except tables.TooLargeError:
             visited = (
                 self._driver.labels[name]
@@ -356,6 +359,33 @@ class _Job:
             if self._shares_visits and any(len(used(each)) < np.count_nonzero(~np.isnan(each)) for each in visited):
                 raise _SharedVisitError from None
             raise
+
+    def _fields_along(self, axis: int) -> list[Field]:
+        if axis not in self._fields:
+            labels = self._driver.labels
+            self._fields[axis] = (
+                [Field(self._loops[axis], np.array(self._loops[axis].values, float))]
+                if axis in self._loops
+                else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
+            )
+        return self._fields[axis]
+
+    def _looked_up(self, view: View, values: Values) -> Expression:
+        """A local array that is too large to be written out for each place, by the formulas of its own positions."""
+        fields: list[list[Field]] = []
+        for length, positions in zip(values.shape, view.index, strict=True):
+            axes, is_used = varying(positions), positions != graph.UNUSED
+            if length == 1:
+                fields.append([])
+            elif len(axes) == 1 and np.array_equal(np.sort(positions, None), np.arange(length)):
+                if self._driver.placed.is_curved and {*self._dimensions.get(axes[0], ())} & {*MAP}:
+                    raise tables.TooLargeError
+                order = positions.ravel().argsort()
+                fields.append([each._replace(values=each.values[order]) for each in self._fields_along(axes[0])])
+            else:
+                own = np.where(np.isin(np.arange(length), positions), np.arange(length), np.nan)
+                fields.append([Field(self._table(positions, is_used), own)])
+        return tables.table(values, fields)
 
     def _table_on_curves(self, values: Values, known: Values | None) -> Expression:
         """It must depend on the latitude alone, or on the longitude."""
@@ -395,6 +425,12 @@ class _Job:
                         raise _LargeTableError(node, self._node, self._driver) from None
                 case _ if node in self._read_whole:
                     found = self._read(node) if node in self._views else NULL
+                case View(source=Local(values=values)) if node.dtype.kind in "biuf":
+                    try:
+                        found = self._looked_up(node, values)
+                        found = call(HOLDS, found) if node.dtype == bool else found
+                    except tables.TooLargeError:
+                        raise _LargeArrayError(values, self._node) from None
                 case Cellwise():
                     found = arithmetic.formula(
                         node, [self._formula(each) for each in arithmetic.finite_arguments(node)]

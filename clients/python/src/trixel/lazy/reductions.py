@@ -16,6 +16,7 @@ from trixel.query.aggregates import METHODS
 
 # A job has 64 running values, and 64 joins.
 MAX_TERMS = 61
+_MAX_TERMS_OF_A_SPREAD = 8
 OF_TERMS = ("count", "sum", "mean", "min", "max", "var", "std")
 _LARGEST = float(np.finfo(float).max)
 
@@ -62,7 +63,8 @@ def _unrolled(function: str, x: Node, axes: tuple[int, ...], dtype: Any, ddof: f
     spans = [{*graph.varying(own)} for each in steps if isinstance(each, graph.View) for own in each.index]
     lengths = [x.shape[axis] for axis in axes]
     is_sliding = axes and all(any(axis in each and each - {*axes} for each in spans) for axis in axes)
-    if not is_sliding or np.prod(lengths) > MAX_TERMS or function not in OF_TERMS:
+    most = _MAX_TERMS_OF_A_SPREAD if function in ("var", "std") and len(axes) == 1 else MAX_TERMS
+    if not is_sliding or np.prod(lengths) > most or function not in OF_TERMS:
         return None
     return astype(of_terms(function, terms_along(x, axes), ddof), dtype)
 

@@ -8,13 +8,14 @@ import cftime
 import numpy as np
 
 from trixel import times
-from trixel.lazy.graph import Values
+from trixel.lazy.graph import Values, varying
 from trixel.query.area import MICRO
 from trixel.query.expression import NULL, Expression, Number, Text, call, number
 
 # A job may have 4,000 different steps, and each choice takes up to four.
 _MAX_CHOICES = 900
 _FEW_CHOICES = 12
+_MANY = 2**14
 
 
 class TooLargeError(Exception):
@@ -84,8 +85,14 @@ def place_fields(name: str, microdegrees: Values) -> list[Field]:
 
 def table(values: Values, fields: Sequence[Sequence[Field]], known: Values | None = None) -> Expression:
     """A compact array, given the fields of each of its axes. Its values do not matter where `known` is false."""
-    values = np.asarray(values, float)
     known = np.broadcast_to(True if known is None else known, values.shape)
+    if values.size > _MANY and len(axes := varying(values)) > 1:
+        # A sample shows this with no copy of them all.
+        places = np.unravel_index(np.random.default_rng(0).integers(values.size, size=_MANY), values.shape)
+        sample = np.unique(values[places][known[places]].astype(float))
+        if len(sample) > _MAX_CHOICES and (len(axes) > 2 or (sample % 1).any()):
+            raise TooLargeError
+    values = np.asarray(values, float)
     if np.isinf(values[known]).any():
         raise TooLargeError
     result = _table(values, known, fields)

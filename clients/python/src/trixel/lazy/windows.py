@@ -11,7 +11,7 @@ from trixel import times
 from trixel.lazy import graph, reductions
 from trixel.lazy.cellwise import astype, cellwise, where
 from trixel.lazy.graph import UNUSED, Node, View, Windowed
-from trixel.lazy.moves import shifted
+from trixel.lazy.moves import shifted, windows
 from trixel.lazy.places import Source
 
 # A window of time that skips gaps is a formula up to this many steps, and a join beyond.
@@ -54,14 +54,19 @@ def rolling_reduction(
             graph.whole(Windowed(x.shape, x.dtype, (x,), each, *first, least < size))
             for each in ("count", "sum" if function == "mean" else function)
         )
+    elif not others and function in ("var", "std") and size > (_FEW_STEPS if least < size else reductions.MAX_TERMS):
+        # As a formula, each term would repeat all the others.
+        padded = shifted(x, first.before, first.axis, length=x.shape[first.axis] + size - 1)
+        terms = windows(padded, size, first.axis)
+        found = graph.reduced(function, [terms], [len(x.shape)], float, ddof=ddof)
+        count = graph.reduced("count", [terms], [len(x.shape)], int)
     elif size > reductions.MAX_TERMS:
         return None
     elif least == size and function != "count":
         return _where_whole(reductions.of_terms(function, _terms(x, spans, fills=False), ddof, skips=False), spans)
     else:
-        terms = _terms(x, spans, fills=True)
-        found = reductions.of_terms(function, terms, ddof)
-        return _unless_few(found, reductions.of_terms("count", terms), least)
+        each = _terms(x, spans, fills=True)
+        return _unless_few(reductions.of_terms(function, each, ddof), reductions.of_terms("count", each), least)
     found = _unless_few(cellwise(np.divide, found, count) if function == "mean" else found, count, least)
     return _where_whole(found, spans) if least == size else found
 
