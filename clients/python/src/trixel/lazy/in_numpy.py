@@ -136,7 +136,9 @@ def _pooled(node: Reduced, rows: Values, other: Values | None = None) -> Any:
         variance = _of_pairs(replace(node, function="cov"), rows, rows)
         return np.sqrt(variance) if function == "std" else variance
     if function == "mean":
-        return np.nansum(rows, -1, float) / np.count_nonzero(~is_nan, axis=-1)
+        return _total(rows, ~is_nan).astype(float) / np.count_nonzero(~is_nan, axis=-1)
+    if function == "sum" and rows.dtype.kind == "f":
+        return _total(rows, ~is_nan)
     if function == "sum" or (function.startswith("arg") and not node.options):
         return getattr(np, f"nan{function}")(rows, axis=-1)
     is_empty = np.asarray(is_nan.all(-1))
@@ -149,12 +151,17 @@ def _pooled(node: Reduced, rows: Values, other: Values | None = None) -> Any:
     return np.where(is_empty, np.nan, found) if is_empty.any() else found
 
 
+def _total(rows: Values, is_counted: Values) -> Values:
+    """With further digits, so that it nearly always rounds as the nodes' exact sum does."""
+    return np.asarray(np.sum(rows, -1, np.longdouble, where=is_counted))
+
+
 def _of_pairs(node: Reduced, y: Values, x: Values) -> Any:
     is_pair = ~(np.isnan(y) | np.isnan(x))
     count = np.count_nonzero(is_pair, axis=-1)
 
     def total(values: Values) -> Values:
-        return np.asarray(np.sum(values, -1, float, where=is_pair))
+        return _total(values, is_pair).astype(float)
 
     if node.function == "mean":
         return np.where(total(x) == 0, np.nan, total(y * x) / total(x))
