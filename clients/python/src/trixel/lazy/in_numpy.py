@@ -11,6 +11,8 @@ import numpy as np
 from trixel.lazy import graph
 from trixel.lazy.graph import Cellwise, Index, Local, Node, Opaque, Reduced, Scanned, Values, View, Windowed
 
+_OF_REPEATS = ("count", "sum", "mean", "min", "max")
+
 
 def picked(compact: Values, index: Index, ndim: int) -> Values:
     """As `graph.gathered`, with no copy if the index is a block."""
@@ -70,6 +72,10 @@ def _step(node: Node, inputs: list[Values]) -> Any:
         case Windowed():
             return _windowed(node, np.moveaxis(np.broadcast_to(inputs[0], node.shape), node.axis, 0))
         case Reduced():
+            if len(inputs) == 1 and inputs[0].size < node.arguments[0].size and node.function in _OF_REPEATS:
+                # It need not be written out along the axes on which it is the same.
+                copies = math.prod(node.arguments[0].shape[axis] for axis in node.axes if inputs[0].shape[axis] == 1)
+                return _reduced(node, inputs, []) * (copies if node.function in ("count", "sum") else 1)
             count = len(node.arguments)
             arguments = [np.broadcast_to(each, node.arguments[0].shape) for each in inputs[:count]]
             return _reduced(node, arguments, inputs[count:])
@@ -99,7 +105,7 @@ def _windowed(node: Windowed, values: Values) -> Any:
 
 def _reduced(node: Reduced, arguments: list[Values], keys: list[Values]) -> Any:
     lengths = [length if axis in node.axes else 1 for axis, length in enumerate(arguments[0].shape)]
-    shape = (*node.shape[: len(node.kept)], math.prod(lengths))
+    shape = (*(arguments[0].shape[axis] for axis in node.kept), math.prod(lengths))
     rows = [each.transpose(*node.kept, *node.axes).reshape(shape) for each in arguments]
     if not keys:
         return _pooled(node, *rows)
@@ -130,7 +136,9 @@ def _pooled(node: Reduced, rows: Values, other: Values | None = None) -> Any:
         variance = _of_pairs(replace(node, function="cov"), rows, rows)
         return np.sqrt(variance) if function == "std" else variance
     if function == "mean":
-        return np.nansum(rows, -1, float) / np.count_nonzero(~is_nan, axis=-1)
+        return _total(rows, ~is_nan).astype(float) / np.count_nonzero(~is_nan, axis=-1)
+    if function == "sum" and rows.dtype.kind == "f":
+        return _total(rows, ~is_nan)
     if function == "sum" or (function.startswith("arg") and not node.options):
         return getattr(np, f"nan{function}")(rows, axis=-1)
     is_empty = np.asarray(is_nan.all(-1))
@@ -143,12 +151,17 @@ def _pooled(node: Reduced, rows: Values, other: Values | None = None) -> Any:
     return np.where(is_empty, np.nan, found) if is_empty.any() else found
 
 
+def _total(rows: Values, is_counted: Values) -> Values:
+    """With further digits, so that it nearly always rounds as the nodes' exact sum does."""
+    return np.asarray(np.sum(rows, -1, np.longdouble, where=is_counted))
+
+
 def _of_pairs(node: Reduced, y: Values, x: Values) -> Any:
     is_pair = ~(np.isnan(y) | np.isnan(x))
     count = np.count_nonzero(is_pair, axis=-1)
 
     def total(values: Values) -> Values:
-        return np.asarray(np.sum(values, -1, float, where=is_pair))
+        return _total(values, is_pair).astype(float)
 
     if node.function == "mean":
         return np.where(total(x) == 0, np.nan, total(y * x) / total(x))
