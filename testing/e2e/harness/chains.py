@@ -38,8 +38,10 @@ def datasets():
         "globe": _dataset(days, [60.0, 20, -20, -60], np.arange(0.0, 360, 60), lev=[1000.0, 850, 500]),
         "float32": _dataset(hours, np.float32([10.1, 20.4, 40.1]), np.float32([150.1, 170.3, 190.4, 210.7])),
         "gaussian": _dataset(days, GAUSSIAN, np.arange(-180.0, 180, 90), member=["r1i1", "r10i1", "r2i1"]),
-        "one_row": _dataset(days, [45.0], [-20.0, -10, 0, 10], lev=[2.0]),
-        "noleap": _dataset(xr.date_range("2004-02-19", periods=22, freq="3D", calendar="noleap"), [0.0, 5], [0.0, 5, 10]),
+        "one_level": _dataset(days, [45.0, 50], [-20.0, -10, 0, 10], lev=[2.0]),
+        "noleap": _dataset(
+            xr.date_range("2004-02-19", periods=22, freq="3D", calendar="noleap"), [0.0, 5], [0.0, 5, 10]
+        ),
         "end_stamped": _means(pd.date_range("2019-10-01", periods=24, freq="MS"), [30.0, 0, -30], [0.0, 120, 240]),
     }
 
@@ -88,7 +90,9 @@ def _selections(x, dim, random):
         f"x.isel({dim}=slice(None, None, -1))",
     ]
     index = x.indexes.get(dim)
-    is_ordered = index is not None and (index.is_monotonic_increasing or (index.is_monotonic_decreasing and dim != "time"))
+    is_ordered = index is not None and (
+        index.is_monotonic_increasing or (index.is_monotonic_decreasing and dim != "time")
+    )
     if is_ordered and index.is_unique:
         low, high = (_label(x, dim, each, random) for each in (first, last))
         steps += [f"x.sel({dim}=slice({low}, {high}))"] * 4
@@ -141,12 +145,23 @@ def _along(x, dim, reduce, random):
         f"x - x.{reduce(f'{dim!r},')}",
         f"x - x.isel({dim}=0, drop=True)",
     ]
-    return steps + ["x.weighted(np.cos(np.deg2rad(x.lat.astype(float)))).mean(['lat', 'lon'])"] * ({"lat", "lon"} <= {*x.dims})
+    return steps + ["x.weighted(np.cos(np.deg2rad(x.lat.astype(float)))).mean(['lat', 'lon'])"] * (
+        {"lat", "lon"} <= {*x.dims}
+    )
 
 
 def draw_step(x, random):
     """xarray may refuse it. Half of them are a job's own spellings too."""
-    ways = ["max({})", "mean({})", "mean({})", "count({})", "sum({})", "sum({})", "sum({} min_count=1)", "var({} ddof=1)"]
+    ways = [
+        "max({})",
+        "mean({})",
+        "mean({})",
+        "count({})",
+        "sum({})",
+        "sum({})",
+        "sum({} min_count=1)",
+        "var({} ddof=1)",
+    ]
     reduce, kinds = str(random.choice(ways)).format, [_of_cells(x, random)] * 2
     if x.dims:
         dim = "time" if "time" in x.dims and random.random() < 0.4 else str(random.choice(list(x.dims)))
@@ -198,8 +213,14 @@ def assert_same(found, wanted, *, is_a_jobs=False):
     """A job's own result has an order of its own, whole cycles, and a 29 February. Those have no values."""
     if isinstance(wanted, xr.Dataset):
         assert {*wanted} <= {*found}
+        # A job has the same dimensions for all its variables.
         for name in wanted:
-            assert_same(found[name], wanted[name], is_a_jobs=is_a_jobs)
+            own = (
+                found[name].isel(dict.fromkeys({*found[name].dims} & {"lev", "member"} - {*wanted[name].dims}, 0))
+                if is_a_jobs
+                else found[name]
+            )
+            assert_same(own, wanted[name], is_a_jobs=is_a_jobs)
         return
     if isinstance(found, xr.Dataset):
         found = found[next(name for name in found if not name.endswith(("_bnds", "crs")))]

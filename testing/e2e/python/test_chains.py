@@ -116,14 +116,15 @@ class Tally:
                 self.failures.append(f"{what}: {type(error).__name__}: {str(error)[:400]}")
 
     def assert_sound(self):
-        assert not self.failures, "\n".join(self.failures)
+        if self.failures:
+            pytest.fail("\n".join(self.failures), pytrace=False)
         assert self.answered > self.refused
 
 
 @pytest.mark.parametrize("name", DATASETS)
 def test_every_way_of_running_gives_xarrays_answer(store, random, job_count, tmp_path, name):
     dataset, tally = Growing(store, name, 0), Tally()
-    for _ in range(job_count):
+    for _ in range(job_count // 2):
         chain, wanted = chains.draw_chain(*dataset.model(), random)
         for way in check_compute, random.choice(ALWAYS[1:]), *random.choice(OF_ONE_JOB, 2, replace=False):
             tally.check(

@@ -85,7 +85,9 @@ def test_a_saved_formula_reads_as_its_stage(store, plain, formula):
     cells = store["visits"].wind
     staged = eval(formula, {"x": cells.sel(time="2020").resample(time="MS")})
     saved = staged.save(re.sub(r"\W", "_", formula)).wind
-    for later in "y.mean()", "y.sum('time')", "y.max([])", "y.match_cell(cells, within='bounds').mean()":
+    # A condition is false without a partner, but once it is saved it is a number.
+    matched = "y.match_cell(cells, within='bounds')." + ("sum()" if staged.dtype == bool else "mean()")
+    for later in "y.mean()", "y.sum('time')", "y.max([])", matched:
         found, wanted = (eval(later, {"y": y, "cells": cells}).compute() for y in (saved, staged))
         # A save by step may leave out the steps beyond the data.
         xr.testing.assert_equal(found.reindex_like(wanted), wanted)

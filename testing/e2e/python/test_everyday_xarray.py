@@ -393,11 +393,11 @@ def test_fetched_cells_are_bounded_before_any_moves(cluster, data, monkeypatch):
 
 def test_jobs_and_cells_read_one_snapshot(store, data):
     store.ingest("changing", (plain := data["months"][["pr"]]), create=True)
-    x, version = store["changing"].pr, store.version
+    x = store["changing"].pr
     mixed = x.mean("time") + spread(x)
     store.ingest("changing", 2 * plain)
-    assert_same(found := mixed.compute(), plain.pr.mean("time") + spread(plain.pr))
-    assert found.snapshot == version
+    assert_same(found := mixed.compute(), (2 * plain.pr).mean("time") + spread(2 * plain.pr))
+    assert found.snapshot == store.version
     assert_same((x - store["changing"].pr).max().compute(), xr.DataArray(0))
 
 

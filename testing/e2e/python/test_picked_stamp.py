@@ -19,7 +19,8 @@ def test_a_months_last_mean_can_be_picked_from_that_month(mirror):
     for picked in (january.sel(time=last), x.sel(time=last).sel(time="2016-01")):
         assert picked.coords["time"].shape == () and picked.coords["time"] == last
         assert (picked + x.sel(time=last)).count().compute() == 4
-    for picked in (february.sel(time=last), x.sel(time=last).sel(time="2016-02")):
-        with pytest.raises(Refused, match="No time is selected"):
-            picked.count().compute()
+    with pytest.raises(KeyError):
+        february.sel(time=last)
+    with pytest.raises(Refused, match="No time is selected"):
+        x.sel(time=last).sel(time="2016-02").count().compute()
     assert not february.sel(time=slice(None, last)).coords["time"].size

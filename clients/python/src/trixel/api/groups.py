@@ -26,7 +26,7 @@ from trixel.query.model import Query
 from trixel.query.regions import regions
 
 _CYCLES = {f"time.{cycle.name}": cycle for cycle in CYCLES.values()}
-_NAMED_REDUCTIONS = ("count", "sum", "min", "max", "mean", "median", "var", "std")
+NAMED_REDUCTIONS = ("count", "sum", "min", "max", "mean", "median", "var", "std")
 
 
 class Groupable(Protocol[R]):
@@ -205,8 +205,8 @@ def aggregated(values: Groupable[Any], keys: Keys | None, dim: Dimensions, entri
     argument = values._with(replace(query, pooling=pooling))
     results = {}
     for name, entry in entries.items():
-        if not callable(entry) and entry not in _NAMED_REDUCTIONS:
-            raise bad_job(f"The entry '{name}' must be a function, or one of: {', '.join(_NAMED_REDUCTIONS)}.")
+        if not callable(entry) and entry not in NAMED_REDUCTIONS:
+            raise bad_job(f"The entry '{name}' must be a function, or one of: {', '.join(NAMED_REDUCTIONS)}.")
         results[name] = entry(argument) if callable(entry) else getattr(argument, entry)()
         if _query_of(results[name], f"The entry '{name}'").frame != pooling.reduction:
             raise bad_job(f"The entry '{name}' must reduce its argument, as lambda v: v.max() - v.min() does.")

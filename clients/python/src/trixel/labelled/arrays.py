@@ -33,6 +33,7 @@ from trixel.labelled import (
     matched,
     own_spellings,
     pairing,
+    pairs,
     recipes,
     rows,
     running,
@@ -46,6 +47,7 @@ from trixel.lazy.duck import Deferred
 from trixel.lazy.graph import Node
 from trixel.lazy.places import GRID
 from trixel.query.frames import MAP, Grid, Space
+from trixel.query.grouping import names_in
 from trixel.query.model import Query
 from trixel.versions import OutdatedError, outdated
 
@@ -192,9 +194,16 @@ def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) ->
     mapped(operands.append, [arguments, options])
     has_own_keys = any(isinstance(each, Space | job_groups.By) for each in operands)
     has_own_keys |= name == "groupby" and isinstance(options.get("time"), str)
-    if name in _OWN or (name == "mean" and "weights" in options) or has_own_keys:
-        return _by_a_job(recipe, arguments, options, operands)
     unshaped = [x for x in operands if isinstance(x, Unshaped) or (isinstance(x, GroupBy) and x._grouped is None)]
+    take = recipe.take
+    if name in _OWN or (name == "mean" and "weights" in options) or has_own_keys:
+        first = arguments[0]
+        has_shape = not unshaped and (not isinstance(first, GroupBy) or groups.are_xarrays(first._grouped))
+        if has_shape and name == "agg" and (found := _aggregated(*arguments, **options)) is not None:
+            return _shaped(found, recipe)
+        if not (has_shape and name in pairs.BY_NAME):
+            return _by_a_job(recipe, arguments, options, operands)
+        take = pairs.BY_NAME[name]
     job, refusal = recipes.attempted(recipe) if unshaped else (None, None)
     if job is not None:
         return _of_job(job, recipe, operands)
@@ -203,7 +212,7 @@ def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) ->
     try:
         with graph.named(name):
             plain_arguments, plain_options = mapped(partial(_unspelled, name), [arguments, options])
-            plain = in_xarray.taken(name, recipe.take, plain_arguments, plain_options)
+            plain = in_xarray.taken(name, take, plain_arguments, plain_options)
     except in_xarray.ERRORS as error:
         job, refusal = (None, refusal) if unshaped else recipes.attempted(recipe)
         if job is not None and own_spellings.is_only_a_jobs(name, error, _bare(arguments[0]), arguments[1:], options):
@@ -220,6 +229,7 @@ def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) ->
         return GroupBy(
             plain, recipe, own, _premises(*operands), again if isinstance(plain, groups.LazyGroups) else None
         )
+    plain = running.resting_on_nothing(plain, _premises(*operands))
     if own_spellings.changes_nothing(name, plain_arguments[0], plain):
         recipe = replace(recipe, spell=own_spellings.unchanged)
     return _shaped(plain, recipe, is_of_labels=is_of_labels)
@@ -244,9 +254,25 @@ def _by_a_job(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any],
         may_leave_area=name == "regrid" or any(isinstance(each, Grid) for each in operands),
     )
     own_arguments, own_options = mapped(crossed, [[partner, *arguments[1:]] if is_match else arguments, options])
-    if name == "agg":
-        own_options = {key: partial(_entry, each) if callable(each) else each for key, each in own_options.items()}
-    return _of_job(recipe.take(*own_arguments, **own_options), recipe, operands)
+    return _of_job((recipe.spell or recipe.take)(*own_arguments, **own_options), recipe, operands)
+
+
+def _aggregated(x: Any, /, dim: Any = None, **entries: Any) -> xr.Dataset | None:
+    """None if it takes a job's own `agg`, which gives a function's reductions their groups and dimensions."""
+    is_grouped = isinstance(x, GroupBy)
+    if not entries or not isinstance(x._values if is_grouped else x, Array):
+        return None
+    if is_grouped and dim is not ...:
+        dim = [*(names_in(dim) or frozenset()) | groups.dimensions_of(x._grouped)]
+    found = {}
+    for name, entry in entries.items():
+        if isinstance(entry, str) and entry in job_groups.NAMED_REDUCTIONS:
+            found[name] = getattr(x, entry)(dim)
+        elif callable(entry) and dim is None and isinstance(own := entry(x), Array) and not own.dims:
+            found[name] = own.drop_vars("quantile", errors="ignore")
+        else:
+            return None
+    return xr.Dataset(mapped(_bare, found))
 
 
 def _method(name: str) -> Callable[..., Any]:
@@ -260,7 +286,7 @@ def _method(name: str) -> Callable[..., Any]:
             function = arguments[0]
             arguments = (lambda each, *others, **more: _bare(function(_shaped(each), *others, **more)), *arguments[1:])
         spell = own_spellings.selection(_bare(self)) if name == "sel" and isinstance(self, _Shaped) else None
-        return _step(name, partial(_called, name), (self, *arguments), options, spell)
+        return _step(name, partial(_called, name), (self, *arguments), options, _agg if name == "agg" else spell)
 
     return method
 
@@ -273,8 +299,13 @@ def _called(name: str, x: Any, /, *arguments: Any, **options: Any) -> Any:
     return getattr(x, name)(*arguments, **options)
 
 
-def _entry(function: Callable[[Any], Any], values: Lazy[Any]) -> Any:
-    return _crossed(function(_of_job(values)))
+def _agg(job: Any, /, *arguments: Any, **entries: Any) -> Any:
+    def entry(function: Callable[[Any], Any], values: Lazy[Any]) -> Any:
+        return _crossed(function(_of_job(values)))
+
+    return job.agg(
+        *arguments, **{key: partial(entry, each) if callable(each) else each for key, each in entries.items()}
+    )
 
 
 def _part(x: Any, take: Callable[[Any], Any], spell: Callable[[Any], Any] | None = None) -> Recipe | None:
@@ -371,7 +402,8 @@ class _Shaped(_Values):
             return self._submission().job
 
     def _submission(self) -> Submission:
-        return running.submission(_bare(self))
+        is_empty = not all(each.size for each in graph.walk(*_premises(self)))
+        return super()._submission() if is_empty else running.submission(_bare(self))
 
     def compute(self, *, max_bytes: int = MAX_BYTES, **_: Any) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""

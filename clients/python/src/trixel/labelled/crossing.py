@@ -43,7 +43,7 @@ class OneJob:
         if not (catalog := plans.catalog_of(*nodes_in(plain))):
             raise bad_job("These values are in memory already, so no job gives them. Use store.ingest to store them.")
         self._catalog = catalog if catalog.is_view else replace(catalog, snapshot=None)
-        singles = _singles(plain, with_places=with_places)
+        singles = singles_of(plain, with_places=with_places)
         self._lowering = Lowering(PinnedCoverage(catalog), is_last_resort=True, singles=singles, keeps_slices=True)
         self._nodes = {name: _as_reduced(node_of(each)) for name, each in self.arrays.items()}
 
@@ -100,7 +100,10 @@ class OneJob:
         def finish(result: xr.Dataset) -> xr.Dataset:
             found = {}
             for (name, array), own in zip(self.arrays.items(), named_entries(query), strict=True):
-                values = evaluation.at_places(result[own], self._nodes[name], self.placed[name])
+                others = query.levels().keys() - self.placed[name].query.levels().keys()
+                values = evaluation.at_places(
+                    result[own].isel(dict.fromkeys(others, 0), drop=True), self._nodes[name], self.placed[name]
+                )
                 found[name] = array.copy(data=np.array(np.broadcast_to(values, array.shape)))
             return xr.Dataset(found, attrs=result.attrs)
 
@@ -111,7 +114,7 @@ def _as_reduced(node: Node) -> Node:
     return node if isinstance(node, View) and isinstance(node.source, Reduced) else graph.each_alone(node)
 
 
-def _singles(plain: Any, *, with_places: bool) -> dict[str, float]:
+def singles_of(plain: Any, *, with_places: bool) -> dict[str, float]:
     """A job's label for each dimension of length 1."""
     names = [str(name) for name in plain.indexes if plain.sizes.get(name) == 1]
     names += [name for name in MAP if with_places and name in plain.coords and not plain[name].dims]

@@ -1,6 +1,6 @@
 """Reduces groups in one step, however many they are. xarray says which group each cell is in, unless that is lazy."""
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -151,16 +151,31 @@ def _cells_in(groupings: list[Grouping]) -> xr.Variable:
     return counts
 
 
+def are_xarrays(groups: Any) -> bool:
+    """Whether they are groups whose keys are in memory, and no windows or weights."""
+    return isinstance(groups, GroupBy)
+
+
+def dimensions_of(groups: Any) -> frozenset[Any]:
+    return frozenset(name for grouping in of_xarray(groups) for name in grouping.codes.dims)
+
+
 def keeps_steps(groups: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> bool:
     """Whether a reduction of groups in time does not name `time`. xarray keeps it, where a job would pool it anyway."""
     options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
     if (dim := options.get("dim")) is None or dim is ... or not isinstance(groups, GroupBy):
         return False
-    is_in_time = any("time" in grouping.codes.dims for grouping in of_xarray(groups))
-    return is_in_time and "time" not in ([dim] if isinstance(dim, str) else dim)
+    return "time" in dimensions_of(groups) and "time" not in ([dim] if isinstance(dim, str) else dim)
 
 
-def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+def reduced(
+    x: Any,
+    groupings: list[Grouping],
+    name: str,
+    arguments: Sequence[Any],
+    options: dict[str, Any],
+    reduce: Callable[..., Any] = reduced_variable,
+) -> Any:
     if name in ("first", "last") and (arguments or any(each.labels.size >= each.codes.size for each in groupings)):
         return NotImplemented
     options = dict(zip(("q", "dim") if name == "quantile" else ("dim",), arguments, strict=False)) | options
@@ -182,7 +197,7 @@ def reduced(x: Any, groupings: list[Grouping], name: str, arguments: Sequence[An
     found = {}
     for key, array in arrays.items():
         pooled = [each for each in array.dims if each in dims]
-        own = reduced_variable(name, array.variable, pooled, _keys(groupings, array.sizes), options)
+        own = reduce(name, array.variable, pooled, _keys(groupings, array.sizes), options)
         if own is NotImplemented:
             return own
         if isinstance(has_cells.data, Deferred) or not has_cells.all():

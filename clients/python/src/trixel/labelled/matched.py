@@ -1,6 +1,7 @@
 """Puts values that only a job can give, such as a match, under the labels of an array."""
 
 from collections.abc import Hashable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -10,17 +11,17 @@ import xarray as xr
 
 from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray
-from trixel.catalog import Catalog
-from trixel.errors import Refused
-from trixel.labelled.crossing import OneJob, in_jobs_terms
+from trixel.catalog import Catalog, PinnedCoverage
+from trixel.labelled.crossing import in_jobs_terms, singles_of
 from trixel.labelled.sources import nodes_in
 from trixel.lazy import graph, plans
 from trixel.lazy.duck import Deferred
-from trixel.lazy.graph import Cellwise, Node, View
+from trixel.lazy.graph import Cellwise, Node, Reduced, View
+from trixel.lazy.lowering import LackingError, Lowering
 from trixel.lazy.places import GRID, Placed, Source
 from trixel.query import as_in_xarray, joining, logic
 from trixel.query.expression import walk
-from trixel.query.frames import Variable
+from trixel.query.frames import MAP, Variable
 
 
 def cells_of(x: Any) -> Placed | None:
@@ -42,16 +43,27 @@ def cells_of(x: Any) -> Placed | None:
         # The start of a period may be the stamp of a mean that ends there.
         if each.placed and has_them(each.placed) and not (each.placed.may_move and _has_groups(x)):
             return each.placed
-    try:
-        return next(filter(has_them, OneJob(x, with_places=True).placed.values()), None)
-    except Refused as error:
-        if type(error) is not Refused:
-            raise
-        return None
+    lowering = Lowering(PinnedCoverage(catalog_of(x)), singles=singles_of(x, with_places=True))
+    # Any stage behind it will do, and a map needs only one step of its grid.
+    nodes = [each for each in graph.walk(*nodes_in(x)) if isinstance(each, Reduced)]
+    for node in (*nodes, *(_map_of(each) for each in sources if each.placed and "time" not in labels)):
+        with suppress(LackingError):
+            if has_them(found := lowering.placed(node)):
+                return found
+    return None
+
+
+def _map_of(source: Source) -> Node:
+    assert source.placed
+    kept = {axis for name in MAP for axis in graph.varying(source.placed.labels.get(name, np.zeros(())))}
+    first: Node = graph.whole(source)
+    for axis in (others := [each for each in range(len(source.shape)) if each not in kept]):
+        first = graph.take_along(first, [0], axis)
+    return graph.reduced("count", [first], others, int)
 
 
 def _has_groups(x: Any) -> bool:
-    return any(isinstance(each, graph.Reduced) and each.keys for each in graph.walk(*nodes_in(x)))
+    return any(isinstance(each, Reduced) and each.keys for each in graph.walk(*nodes_in(x)))
 
 
 def catalog_of(x: Any) -> Catalog:

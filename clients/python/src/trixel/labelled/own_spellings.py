@@ -59,7 +59,8 @@ def is_only_a_jobs(name: str, error: Exception, x: Any, arguments: Sequence[Any]
         try:
             in_xarray.taken(name, type(x).sel, [x, in_time], {})
         except in_xarray.ERRORS as refusal:
-            return not isinstance(refusal, KeyError) and x.indexes.keys() >= in_time.keys()
+            is_absent = isinstance(refusal, KeyError) and x.indexes.keys() >= in_time.keys()
+            return not is_absent and x.coords.keys() >= in_time.keys()
         return labels.keys() <= {*x.coords}
     # Such as a time in days, the bits of a float, periods of one `step`, and those of an emptied range.
     return name in ("groupby", "resample") or (isinstance(error, TypeError) and not hasattr(xr.DataArray, name))

@@ -14,7 +14,7 @@ from trixel import cells
 from trixel.api import views
 from trixel.api.arrays import Lazy, QueryArray
 from trixel.catalog import Description, PinnedCoverage
-from trixel.cells.axes import ATTRIBUTES, dates_of
+from trixel.cells.axes import ATTRIBUTES, axes_of, dates_of
 from trixel.cells.positions import degrees_east
 from trixel.errors import Refused
 from trixel.jobs import as_in_numpy
@@ -150,6 +150,10 @@ def _computed(job: Lazy[Any], query: Query, limit: int, only_where: Expression |
         result = result.assign_coords(time=_as_dates(result.time.variable, shape)).transpose(ROW, ...)
     else:
         result = result.drop_vars([name for name in result.coords if name not in ("time", *MAP, *query.levels())])
+    if shape.axes and isinstance(source := query.on_cells()[0].source, Stored):
+        axes = axes_of(PinnedCoverage(job._catalog).described(source))[1]
+        falling = [name for name, each in axes.items() if name in result.dims and each[0] > each[-1]]
+        result = result.isel(dict.fromkeys(falling, slice(None, None, -1)))
     if "lon" in result.coords:
         east = degrees_east(np.rint(result.lon.fillna(0).values * MICRO), shape.first_longitude)
         result = result.assign_coords(lon=result.lon.variable.copy(data=east).where(result.lon.variable.notnull()))

@@ -1,7 +1,8 @@
 """The ways to run a graph."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,7 +18,7 @@ from trixel.labelled.sources import nodes_in
 from trixel.lazy import evaluation, graph, plans
 from trixel.lazy.duck import Deferred
 from trixel.lazy.evaluation import Run
-from trixel.lazy.graph import Node, Reduced, Step, View
+from trixel.lazy.graph import Node, Opaque, Reduced, Step, Values, View
 from trixel.lazy.places import GRID, Source, reads_cells
 from trixel.query.compiler import named_entries
 
@@ -46,6 +47,24 @@ def computed(plain: Any, max_bytes: int) -> Any:
 
 def _views_of_cells(plain: Any) -> list[View]:
     return [each for each in graph.walk(*nodes_in(plain)) if isinstance(each, View) and isinstance(each.source, Source)]
+
+
+def resting_on_nothing(result: Any, operands: Sequence[Node]) -> Any:
+    """numpy reduces an empty selection at once. The result stays lazy all the same, since steps may yet come."""
+    if not (operands and isinstance(result, xr.DataArray | xr.Dataset)) or any(each.size for each in operands):
+        return result
+
+    def lazy(x: Any) -> Any:
+        if isinstance(x.data, Deferred):
+            return x.data
+        return Deferred(Opaque(x.shape, x.dtype, tuple(operands), partial(_itself, x.values)))
+
+    is_whole = isinstance(result, xr.Dataset)
+    return result.copy(data={name: lazy(each) for name, each in result.items()} if is_whole else lazy(result))
+
+
+def _itself(values: Values, *_: Values) -> Values:
+    return values
 
 
 def explained(plain: Any) -> dict[str, Any]:
