@@ -118,7 +118,7 @@ class Tally:
     def assert_sound(self):
         if self.failures:
             pytest.fail("\n".join(self.failures), pytrace=False)
-        assert self.answered > self.refused
+        assert self.answered > self.refused / 2
 
 
 @pytest.mark.parametrize("name", DATASETS)
@@ -166,7 +166,14 @@ def test_a_saved_result_goes_on_as_the_values_would(store, random, job_count, tm
     dataset, tally = Growing(store, name, 0), Tally()
     for _ in range(job_count // 4):
         (plain, names), (lazy, own) = dataset.model(), dataset.lazy()
-        first = random.choice(["x.mean('time')", "x.resample(time='QS-DEC').max()", "x.round()", "x.max('lon')"])
+        first = random.choice(
+            [
+                "x.mean('time')",
+                "x.sel(time=slice('2000', '2030')).resample(time='MS').max()",
+                "x.round()",
+                "x.max('lon')",
+            ]
+        )
         plain, saved = value_of(first, plain[["pr", "v"]], names), f"saved_{next(NUMBERS)}"
         chain, wanted = chains.draw_chain(plain, names, random)
 

@@ -340,15 +340,21 @@ class _Values(_Operators):
 
     def _run(self, way: Callable[[Any], T]) -> T:
         """At the newest version. If the values do not hold there, they are built again."""
+
+        def run(again: Any) -> T:
+            if isinstance(self, Array) and isinstance(again, xr.DataArray) and not isinstance(again, Unshaped):
+                again.attrs = self.attrs
+            return way(again if isinstance(again, _Values) else _shaped(again, is_of_labels=True))
+
         with one_version():
+            if (again := recipes.rebuilt(recipe := _recipe(self), only_for_steps=True)) is not None:
+                return run(again)
             try:
                 return way(self)
             except OutdatedError:
-                if (again := recipes.rebuilt(_recipe(self))) is None:
+                if (again := recipes.rebuilt(recipe)) is None:
                     raise
-                if isinstance(self, Array) and isinstance(again, Array):
-                    again.attrs = self.attrs
-                return way(again if isinstance(again, _Values) else _shaped(again, is_of_labels=True))
+                return run(again)
 
     def _result(self) -> Lazy[Any]:
         """The job whose own result is these values."""
@@ -493,14 +499,18 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
 
     @property
     def values(self) -> Any:
+        if not isinstance(data := self.variable._data, Deferred):
+            return self.variable.values
+
         def read(x: Any) -> Any:
             if x is not self and not (isinstance(x, Array) and _bare(x).coords.equals(_bare(self).coords)):
-                raise outdated("The steps", ", ".join({each.name for each in plans.sources_of(*_premises(self))}))
+                raise outdated(
+                    "The steps", next((each.name for each in plans.sources_of(*_premises(x))), "its dataset")
+                )
             return _bare(x).variable.values
 
         with graph.named("values"):
-            values = self._run(read)
-        return in_place.lent(data, values) if isinstance(data := self.variable._data, Deferred) else values
+            return in_place.lent(data, self._run(read))
 
     @values.setter
     def values(self, values: Any) -> None:
@@ -755,10 +765,9 @@ class GroupBy(_Operators):
 
 
 def stored(catalog: Catalog, name: str) -> Dataset:
-    with one_version():
-        plain, job = sources.stored(catalog, name)
-        origin = Origin(partial(stored, catalog, name), name, catalog.newest(name))
-    recipe = Recipe.of_origin(origin, job)
+    plain, job = sources.stored(catalog, name)
+    source = None if plain is None else plans.sources_of(*sources.nodes_in(plain))[0]
+    recipe = Recipe.of_origin(Origin(partial(stored, catalog, name), source), job)
     return cast(Dataset, UnshapedDataset(job, recipe) if plain is None else _shaped(plain, recipe))
 
 

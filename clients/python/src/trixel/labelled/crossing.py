@@ -29,9 +29,11 @@ from trixel.query.selection import labels_of
 
 
 class UnlabelledError(Refused):
-    def __init__(self, what: str) -> None:
-        remedy = "Use compute(), and then to_netcdf or store.ingest."
-        super().__init__("BAD_JOB", f"A job cannot label {what} as these values do. {remedy}")
+    pass
+
+
+def _unlabelled(what: str, remedy: str = "Use compute(), and then to_netcdf or store.ingest.") -> Refused:
+    return UnlabelledError("BAD_JOB", f"A job cannot label {what} as these values do. {remedy}")
 
 
 class OneJob:
@@ -75,7 +77,7 @@ class OneJob:
         try:
             return self._job(self.placed.values())
         except UnlabelledError:
-            # A part of a reduction is then picked from its stage.
+            # A job that reads its stage may leave out the steps that only lead in, or put its levels in another order.
             parts = {name: graph.each_alone(each) for name, each in self._nodes.items() if isinstance(each, View)}
             if not parts:
                 raise
@@ -111,7 +113,11 @@ class OneJob:
 
 
 def _as_reduced(node: Node) -> Node:
-    return node if isinstance(node, View) and isinstance(node.source, Reduced) else graph.each_alone(node)
+    """A part of a reduction is picked from its stage, since its own job would give the rest too."""
+    if isinstance(node, View) and isinstance(node.source, Reduced):
+        if all(len(np.unique(each)) == n for each, n in zip(node.index, node.source.shape, strict=True)):
+            return node
+    return graph.each_alone(node)
 
 
 def singles_of(plain: Any, *, with_places: bool) -> dict[str, float]:
@@ -143,6 +149,10 @@ def in_jobs_terms(plain: Any, name: str) -> Values | None:
 def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
     """Its loops and classes take the names of xarray's dimensions, and its classes their labels too."""
     frame, names, along = placed.query.frame, {}, {}
+    if "time" in array.dims and "time" not in array.coords:
+        raise _unlabelled(
+            "time", "A reduction of groups keeps every step, without its date, unless it names 'time' too."
+        )
     classes = {each.name: each for each in frame.classes} if isinstance(frame, Reduction) else {}
     for name, labels in placed.labels.items():
         axes = graph.varying(labels)
@@ -173,12 +183,12 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
             level = next(each for each in placed.query.kept() if each.dimension == name)
             names[name], is_same = dim, np.array_equal(level.values, array[dim].values if own is None else own)
         if not is_same or (name in classes or name in names) and dim in GRID:
-            raise UnlabelledError(dim)
+            raise _unlabelled(dim)
     if placed.gaps is not None:
-        raise UnlabelledError("every cell")
+        raise _unlabelled("every cell")
     for dim in (str(each) for each in array.dims if each not in along.values()):
         if dim in GRID or array.sizes[dim] != 1 or array[dim].dtype.kind not in "iuf" or isinstance(frame, Cells):
-            raise UnlabelledError(dim)
+            raise _unlabelled(dim)
         classes[dim] = Classes(dim, Number(label := float(array[dim].item())), "values", (label,))
 
     def renamed(node: Expression) -> Expression:

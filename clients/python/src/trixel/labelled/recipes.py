@@ -11,18 +11,20 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
+import numpy as np
 import xarray as xr
 
 from trixel.api.arrays import Lazy, QueryArray, QueryDataset
 from trixel.api.groups import By
-from trixel.catalog import Catalog
 from trixel.errors import Refused
 from trixel.labelled.in_xarray import mapped
 from trixel.labelled.sources import dimensions_of, nodes_in
+from trixel.lazy.places import Source
 from trixel.query import logic
 
 # They mean one thing for conditions, and another for numbers.
 _OF_CONDITIONS = {"add", "numpy.add", "where"}
+_BY_POSITION = {"isel", "drop_isel", "[]", "head", "tail", "thin"}
 
 
 class Kind(NamedTuple):
@@ -34,15 +36,21 @@ class Kind(NamedTuple):
 
 @dataclass(eq=False)
 class Origin:
-    """A dataset, as `take` gives it. It `is_measured` once the user has been told how many steps something of it has."""
+    """A dataset, as `take` gives it, and a variable of it if it has a shape.
+
+    It `is_measured` once the user has been told how many steps something of it has.
+    """
 
     take: Callable[[], Any]
-    name: str
-    catalog: Catalog
+    source: Source | None
     is_measured: bool = False
 
-    def is_outdated(self) -> bool:
-        return self.catalog.newest(self.name).version != self.catalog.version
+    def changes(self) -> tuple[bool, bool]:
+        """Whether there is a newer version, and whether that has other steps."""
+        if not (source := self.source) or (newest := source.catalog.newest(source.name)) == source.catalog:
+            return False, False
+        source.check(newest)
+        return True, bool(source.steps and not np.array_equal(source.steps(source.catalog), source.steps(newest)))
 
 
 @dataclass(frozen=True, eq=False)
@@ -60,6 +68,7 @@ class Recipe:
     origins: frozenset[Origin]
     job: Any = None
     kinds: Mapping[Any, Kind] | None = None
+    picks_steps: bool = False
 
     @classmethod
     def of_origin(cls, origin: Origin, job: Any) -> Recipe:
@@ -71,8 +80,11 @@ class Recipe:
 
     @classmethod
     def of_step(cls, name: str, take: Callable[..., Any], spell: Any, arguments: Any, options: Any) -> Recipe:
-        origins = frozenset(origin for each in _inputs([arguments, options]) for origin in each.origins)
-        return cls(name, take, spell, tuple(arguments), options, origins)
+        inputs = _inputs([arguments, options])
+        origins = frozenset(origin for each in inputs for origin in each.origins)
+        picks = name in _BY_POSITION and (len(arguments) > 1 or "time" in options)
+        picks = picks or any(each.picks_steps for each in inputs)
+        return cls(name, take, spell, tuple(arguments), options, origins, picks_steps=picks)
 
     def giving(self, x: xr.DataArray | xr.Dataset) -> Recipe:
         arrays = x.data_vars.variables if isinstance(x, xr.Dataset) else {None: x.variable}
@@ -106,10 +118,15 @@ def _replayed(recipe: Recipe, result: Callable[[Recipe, Any, Any], Any], known: 
     return done[recipe]
 
 
-def rebuilt(recipe: Recipe | None) -> Any:
-    """The value at the newest version. None if it is of that already, or may rest on a number of steps that was read."""
-    outdated = [each for each in recipe.origins if each.is_outdated()] if recipe else []
-    if not recipe or not outdated or any(each.is_measured for each in outdated):
+def rebuilt(recipe: Recipe | None, *, only_for_steps: bool = False) -> Any:
+    """The value at the newest version. None if it is of that already, or may rest on a number of steps that was read.
+
+    `only_for_steps`, it is None too unless steps have come or gone, and none was picked by its position.
+    """
+    if not recipe or (only_for_steps and recipe.picks_steps):
+        return None
+    outdated = [each for each in recipe.origins if each.changes()[only_for_steps]]
+    if not outdated or any(each.is_measured for each in outdated):
         return None
     return _replayed(recipe, lambda step, arguments, options: step.take(*arguments, **options), lambda _: None)
 

@@ -145,8 +145,11 @@ def _labelled(one: OneJob, plain: Any) -> Submission:
 
 def _places(result: xr.Dataset, array: xr.DataArray, dim: Hashable) -> Any:
     """Of the array's labels, in its job's result."""
-    if dim not in array.dims or dim not in result.indexes:
-        return slice(None) if dim in array.dims else 0
+    if dim not in array.dims:
+        # It is another variable's.
+        return 0
+    if dim not in result.indexes:
+        return slice(None)
     if dim not in GRID and array.sizes[dim] == result.sizes[dim]:
         return slice(None)
     own, wanted = (pd.Index(np.asarray(in_jobs_terms(each, str(dim)))) for each in (result, array))
