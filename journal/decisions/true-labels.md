@@ -19,6 +19,7 @@ An axis's labels are listed only if sorted microdegrees, in the recorded type, d
 Above 20,000 labels an axis is not listed, and relies on pairing.
 
 A stage copies these entries from the grid that it lies on, so a save has them whichever client made it. The other way, to look up the source when the save is read, would change its labels once the source is dropped.
+Python sends its array's own labels with a save, which go first. Inheriting alone was the first attempt, and undid a user's `assign_coords` or `sortby`.
 The client uses a list only if it has every centre of the dataset, so a part of an axis works, and another axis falls back on microdegrees.
 
 ## Pairing

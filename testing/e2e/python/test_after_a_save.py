@@ -13,8 +13,8 @@ def test_a_save_that_took_effect_is_not_refused(mirror, monkeypatch):
     load(mirror.cluster, "rain", write_globe(mirror.folder / "rain.nc", 90))
     ada, save = User.add(mirror.cluster, "ada", role="write"), Submission.save
 
-    def save_and_be_revoked(submission, name):
-        save(submission, name)
+    def save_and_be_revoked(*arguments):
+        save(*arguments)
         mirror.cluster.call("user", "revoke", "ada").succeeded()
 
     monkeypatch.setattr(Submission, "save", save_and_be_revoked)

@@ -133,6 +133,23 @@ def test_what_the_last_release_saved_is_refreshed_in_its_own_meaning_or_not_at_a
     assert days.sum(min_count=1).save("old_sums").v.count().compute() == store["wide"].v.count().compute()
 
 
+@pytest.mark.parametrize("reduction", ["count", "sum"])
+def test_the_command_refreshes_a_saved_total_by_its_own_job(store, cluster, tmp_path, reduction):
+    name, path = f"monthly_{reduction}", tmp_path / "job.yaml"
+    days = grid(1, ["v"], [0, 1], [0, 1], time=pd.date_range("2020-01-01", periods=9))
+    store.ingest(f"for_{name}", days, create=True)
+    totals = getattr(store[f"for_{name}"].v.sel(time="2020").resample(time="MS"), reduction)()
+    totals.save(name)
+    store.ingest(f"for_{name}", later := days.where(days.v > 8))
+    path.write_text(json.dumps(job := totals.to_job()))
+    for _ in range(2):
+        cluster.json("run", path, save=name)
+    np.testing.assert_array_equal(store[name].v.values, getattr(later.v.resample(time="MS"), reduction)().values)
+    totals.save(name)
+    path.write_text(json.dumps(job | {"compute": {"v": f"if(count(1) > 0, {job['compute']['v']}, 1)"}}))
+    assert "differs" in cluster.call("run", path, save=name).stderr
+
+
 def test_a_span_whose_end_was_cut_off_is_not_taken_for_the_datas():
     def save(start, end, span, runs):
         note = period_notes.note("{}", 1, SavedPeriods(span, frozenset(), runs))

@@ -1,12 +1,16 @@
 """Axes have the labels of their file, and labels that mean the same pair, however they are written."""
 
+import json
+import os
+
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
 
 import trixel as tx
-from harness.notebook_data import LATITUDE, LONGITUDE, grid
+from harness.cluster import REPOSITORY
+from harness.notebook_data import LATITUDE, LONGITUDE, grid, swath
 from trixel.catalog import Description
 from trixel.labelled import pairing
 from trixel.labels import Meaning
@@ -73,6 +77,39 @@ def test_axes_have_their_files_values_through_selections_and_saves(load, store, 
     ends = slice(file.lat.values[2], float(file.lat[4]))
     assert_same(x.sel(lat=ends).max("time"), file.isel(lat=slice(2, 5)).max("time"))
     assert {*x.regrid(x, "nearest").compute().lat.values} == {*file.lat.values}
+
+
+@pytest.mark.parametrize(
+    ("name", "step"),
+    [
+        ("wrapped", lambda x: x.assign_coords(lon=(x.lon + 180) % 360 - 180).sortby("lon")),
+        ("falling", lambda x: x.sortby("lat", ascending=False)),
+        ("seam", lambda x: x.sel(lon=slice(300, 40))),
+    ],
+)
+def test_a_save_has_the_labels_that_it_was_given(store, name, step):
+    mean = step(store["east"].v).mean("time")
+    assert_same(mean.save(name).v, mean.compute())
+
+
+def test_a_save_by_the_command_has_its_sources_labels(store, cluster, data, tmp_path):
+    (path := tmp_path / "job.yaml").write_text(json.dumps(store["gaussian"].v.mean("time").to_job()))
+    cluster.json("run", path, save="by_command")
+    assert_same(store["by_command"].v, data["gaussian"].v.mean("time"))
+
+
+@pytest.mark.parametrize("way", ["memory", "files"])
+@pytest.mark.parametrize("wests", [(10, 176, 200, 20), (10, 176, -160, 20)])
+def test_a_swath_takes_its_labels_from_the_first_granule_that_shows_them(store, tmp_path, monkeypatch, way, wests):
+    monkeypatch.setenv("PATH", str(REPOSITORY), prepend=os.pathsep)
+    name, granules = f"track_{way}_{abs(wests[2])}", []
+    for day, west in enumerate(wests, 1):
+        granules.append(each := swath(day, f"2020-01-0{day}", 5))
+        each["lon"] = each.lon.copy(data=np.arange(5.0) + west)
+        each.to_netcdf(path := tmp_path / f"{day}.nc")
+        store.ingest(name, create=True, **{"data": each, "granule": str(day)} if way == "memory" else {"data": [path]})
+    x, file = store[name].wind, xr.concat(granules, "obs").wind
+    assert x.where(x.lon < 100).count().compute() == file.where(file.lon < 100).count()
 
 
 @pytest.mark.parametrize(("name", "west", "east"), [("east", 330, 40), ("east", -30, 40), ("west", 120, 220)])

@@ -33,6 +33,7 @@ from trixel.rpc.fetch import Download
 from trixel.rpc.save import Save
 from trixel.v1.common_pb2 import Empty
 from trixel.v1.job_pb2 import Confirmation, Explanation, JobList, JobRequest, JobStatus, ListJobsRequest, SubmitRequest
+from trixel.v1.model_pb2 import DatasetMetadataProto
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
 
 # What a result needs, to be as xarray's would.
@@ -281,13 +282,13 @@ class Submission:
         confirmed = self._confirm()
         return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish, self._no_file)
 
-    def save(self, name: str) -> None:
+    def save(self, name: str, axes: DatasetMetadataProto | None = None) -> None:
         if self._periods:
             self._request.text += period_notes.note(self._request.text, self._request.snapshot, self._periods)
         if (self._request.regions or "regions" not in self.job.get("group", {})) and (regions := self._regions):
             self._request.text = saves.with_labels_noted(self._request.text, regions)
         with closing(ProgressBar()) as bar:
-            report = Save(self._federation, self._confirm(), name, bar.reached).run().report()
+            report = Save(self._federation, self._confirm(), name, axes, bar.reached).run().report()
         warn(report["warnings"])
 
     def _confirm(self) -> Confirmation:
@@ -306,10 +307,10 @@ def as_in_numpy(catalog: Catalog, query: Query, **options: Any) -> Submission:
     return Submission(catalog, infinities.marked(as_reduction(query)), **options)
 
 
-def save(catalog: Catalog, query: Query, name: str) -> None:
+def save(catalog: Catalog, query: Query, name: str, axes: DatasetMetadataProto | None) -> None:
     """Its values do not pass this machine, so a job of their own looks for any infinity first."""
     with one_version():
         submission = Submission(catalog, query, name)
         if marks := infinities.alone(infinities.marked(as_reduction(query))):
             Submission(catalog, marks).check()
-        submission.save(name)
+        submission.save(name, axes)

@@ -28,6 +28,7 @@ from trixel.query.expression import HOLDS, NULL, OF_PARTNER, Call, Expression, T
 from trixel.query.frames import MAP, Cells, Stored, public_name
 from trixel.query.grouping import Dimensions
 from trixel.query.model import Query, aligned
+from trixel.v1.model_pb2 import DatasetMetadataProto
 
 _TIME = Text("time")
 _UNNAMED = "value"
@@ -137,11 +138,11 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
         """Streams a result of any size into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
         return self._submission().download(path)
 
-    def save(self, name: str) -> None:
+    def save(self, name: str, axes: DatasetMetadataProto | None = None) -> None:
         """Makes the result a stored dataset, without its passing through this machine."""
         if self._catalog.is_view:
             raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
-        save(self._catalog, self._query, str(name))
+        save(self._catalog, self._query, str(name), axes)
 
     @property
     def values(self) -> Never:

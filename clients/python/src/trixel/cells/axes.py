@@ -1,5 +1,6 @@
 """A dataset's coordinates, labelled as in the file that it was created from."""
 
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import cftime
@@ -12,9 +13,12 @@ from trixel import times
 from trixel.catalog import Description
 from trixel.cells.positions import Axes, degrees_east
 from trixel.cells.selection import Indices
-from trixel.query.area import MICRO, TURN
+from trixel.labels import COORDINATE
+from trixel.query.area import FIRST_LONGITUDE, MICRO, TURN
 from trixel.query.frames import Shape
 from trixel.result.header import attributes_of
+from trixel.v1.attribute_pb2 import AttributeProto
+from trixel.v1.model_pb2 import DatasetMetadataProto
 
 # A dataset has this attribute if its first file's latitudes or longitudes fell: "lat", "lon" or "lat lon".
 DESCENDING_AXES = "descending_axes"
@@ -22,6 +26,9 @@ ATTRIBUTES = {
     "lat": {"standard_name": "latitude", "units": "degrees_north"},
     "lon": {"standard_name": "longitude", "units": "degrees_east"},
 }
+_MAX_LISTED = 20_000
+# A longitude beyond is a flag, such as -999.
+_FARTHEST = 720
 _NANOSECOND_REACH = 2**63 // 10**6
 
 
@@ -79,3 +86,45 @@ def as_in_file(result: xr.Dataset, grid: Description) -> xr.Dataset:
             if is_rounded:
                 result = result.assign_coords({name: result[name].variable.copy(data=axis.values[places])})
     return result
+
+
+def noted(axes: Mapping[str, NDArray[Any]], longitudes: NDArray[Any]) -> DatasetMetadataProto:
+    """What a new dataset must keep, for `axes_of` to give these labels. Only a rectilinear grid has `axes`."""
+    metadata = DatasetMetadataProto()
+    if (first := _first_longitude(longitudes)) is not None:
+        metadata.attributes.add(name=FIRST_LONGITUDE, numbers=[first])
+    if descending := [name for name, labels in axes.items() if len(labels) > 1 and (labels[1:] < labels[:-1]).all()]:
+        metadata.attributes.add(name=DESCENDING_AXES, text=" ".join(descending))
+    for name, labels in axes.items():
+        if attributes := list(_of_axis(labels)):
+            metadata.variables.add(name=COORDINATE + name, attributes=attributes)
+    return metadata
+
+
+def convention(longitudes: NDArray[Any]) -> int | None:
+    """-180 or 0, if a swath's lie where only labels from there can."""
+    placed = longitudes[abs(longitudes) <= _FARTHEST]
+    is_negative = (placed < 0).any()
+    return None if is_negative == (placed > 180).any() else -180 if is_negative else 0
+
+
+def _of_axis(labels: NDArray[Any]) -> Iterator[AttributeProto]:
+    """Its labels themselves, unless sorted microdegrees give them."""
+    if labels.dtype == np.float32:
+        yield AttributeProto(name="type", text="float32")
+    is_sorted = (labels[1:] > labels[:-1]).all() or (labels[1:] < labels[:-1]).all()
+    is_implied = is_sorted and ((microdegrees(labels) / MICRO).astype(labels.dtype) == labels).all()
+    if not is_implied and len(labels) <= _MAX_LISTED:
+        yield AttributeProto(name="labels", numbers=labels.tolist())
+
+
+def _first_longitude(labels: NDArray[Any]) -> float | None:
+    """From where the labels run eastward. None if they lie from -180 to 180, and cannot cross the antimeridian."""
+    labels = labels[abs(labels) <= _FARTHEST]
+    least, greatest = (float(labels.min()), float(labels.max())) if labels.size else (0, 0)
+    if least >= -180 and greatest < 180:
+        return -180 if greatest - least > 180 else None
+    if least >= 0 and greatest < 360:
+        return 0
+    # Halfway round the gap, which no rounding of a label crosses.
+    return round(min(least, (least + greatest - 360) / 2), 6)

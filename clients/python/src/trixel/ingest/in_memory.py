@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from trixel import times
 from trixel.boxes import boxes
 from trixel.catalog import Catalog
+from trixel.cells.axes import convention
 from trixel.errors import bad_argument
 from trixel.ingest import as_file, conventions, marks, series, variables
 from trixel.ingest.description import facts_of
@@ -239,6 +240,7 @@ class _Cells:
             steps=self.positions.steps[steps].astype("<i8").tobytes(),
             bounds=self.positions.bounds[steps].astype("<i8").tobytes(),
             granule=granule,
+            first_longitude=convention(self.positions.data[self.positions.longitude].values) if granule else None,
             said=SlabSourceProto.Said(facts=self._facts),
             experiment=""
             if granule or self.positions.time is None

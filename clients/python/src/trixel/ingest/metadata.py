@@ -4,13 +4,12 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
-from trixel.cells.axes import DESCENDING_AXES, microdegrees
+from trixel.cells.axes import noted
 from trixel.ingest.dimensions import is_text
 from trixel.ingest.positions import Integers, Positions
 from trixel.labels import COORDINATE
-from trixel.query.area import FIRST_LONGITUDE, MICRO, TURN
+from trixel.query.area import MICRO, TURN
 from trixel.v1.attribute_pb2 import AttributeProto
 from trixel.v1.model_pb2 import DatasetMetadataProto, EdgesProto
 
@@ -19,7 +18,6 @@ _KEPT = (
     " source references license comment"
 ).split()
 _MAX_TEXT = 1000
-_MAX_LISTED = 20_000
 _EARTH_RADIUS_MILLIMETRES = 6_371_008_800
 # A narrower gap is taken for that between the columns of a global grid.
 _LEAST_GAP = 5 * MICRO
@@ -27,16 +25,11 @@ _LEAST_GAP = 5 * MICRO
 
 def metadata_of(positions: Positions, names: Iterable[str]) -> DatasetMetadataProto:
     metadata = DatasetMetadataProto(attributes=_attributes(positions.data.attrs))
-    if (first := _first_longitude(positions.data[positions.longitude].values)) is not None:
-        metadata.attributes.add(name=FIRST_LONGITUDE, numbers=[first])
-    if descending := [name for name, labels in positions.given_axes.items() if (labels[1:] < labels[:-1]).all()]:
-        metadata.attributes.add(name=DESCENDING_AXES, text=" ".join(descending))
+    metadata.MergeFrom(noted(positions.given_axes, positions.data[positions.longitude].values))
     data, further = positions.data, dict[Hashable, None]()
     for name in names:
         metadata.variables.add(name=name, attributes=_attributes(data[name].attrs))
         further |= dict.fromkeys(each for each in data[name].dims if each not in positions.dimensions)
-    for name, labels in positions.given_axes.items():
-        metadata.variables.add(name=COORDINATE + name, attributes=_of_axis(labels))
     for each in further:
         if each in data.coords or not any(other.dims == (each,) and is_text(other) for other in data.coords.values()):
             index = AttributeProto(name="index", text="file" if each in data.coords else "none")
@@ -57,29 +50,6 @@ def _attributes(attributes: Mapping[Any, Any]) -> Iterator[AttributeProto]:
             yield AttributeProto(name=name, integers=np.ravel(value).astype(np.int64).tolist())
         elif kind == "f" and np.size(value):
             yield AttributeProto(name=name, numbers=np.ravel(value).tolist())
-
-
-def _of_axis(labels: NDArray[Any]) -> Iterator[AttributeProto]:
-    """Its labels themselves, unless sorted microdegrees give them."""
-    if labels.dtype == np.float32:
-        yield AttributeProto(name="type", text="float32")
-    is_sorted = (labels[1:] > labels[:-1]).all() or (labels[1:] < labels[:-1]).all()
-    is_implied = is_sorted and ((microdegrees(labels) / MICRO).astype(labels.dtype) == labels).all()
-    if not is_implied and len(labels) <= _MAX_LISTED:
-        yield AttributeProto(name="labels", numbers=labels.tolist())
-
-
-def _first_longitude(labels: NDArray[Any]) -> float | None:
-    """From where the labels run eastward. None if they lie from -180 to 180, and cannot cross the antimeridian."""
-    # Anything beyond is a flag, such as -999.
-    labels = labels[abs(labels) <= 720]
-    least, greatest = (float(labels.min()), float(labels.max())) if labels.size else (0, 0)
-    if least >= -180 and greatest < 180:
-        return -180 if greatest - least > 180 else None
-    if least >= 0 and greatest < 360:
-        return 0
-    # Halfway round the gap, which no rounding of a label crosses.
-    return round(min(least, (least + greatest - 360) / 2), 6)
 
 
 def _box(latitudes: Integers, longitudes: Integers) -> EdgesProto:

@@ -341,7 +341,7 @@ class _Values(_Operators):
         """Makes the result a stored dataset, without its passing through this machine."""
 
         def saved(x: _Values) -> Catalog:
-            (job := x._result()).save(name)
+            (job := x._result()).save(name, sources.axes_noted(_bare(x)) if isinstance(x, _Shaped) else None)
             return job._catalog
 
         catalog = self._run(saved)

@@ -50,7 +50,7 @@ def check(operands: Sequence[Any], excluded: frozenset[Hashable]) -> None:
 
 
 def _axes(x: Any) -> dict[Hashable, xr.Variable]:
-    variables = x.coords.variables
+    variables = (x if isinstance(x, xr.Coordinates) else x.coords).variables
     return {name: variables[name] for name in x.xindexes if name in x.dims and variables[name].size}
 
 

@@ -11,7 +11,7 @@ from trixel import cells, saves, times
 from trixel.api import views
 from trixel.api.arrays import Lazy, QueryDataset
 from trixel.catalog import Catalog, Description, PinnedCoverage
-from trixel.cells.axes import microdegrees
+from trixel.cells.axes import microdegrees, noted
 from trixel.lazy import graph
 from trixel.lazy.clocks import END_STAMPS, Clock
 from trixel.lazy.duck import Deferred
@@ -21,6 +21,7 @@ from trixel.query.area import MICRO
 from trixel.query.expression import open_levels
 from trixel.query.frames import CYCLES, MAP, public_name
 from trixel.query.model import Query
+from trixel.v1.model_pb2 import DatasetMetadataProto
 
 
 def nodes_in(value: Any) -> list[Node]:
@@ -59,7 +60,6 @@ def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset
             pinned,
             placed,
             name,
-            catalog.snapshot is not None,
             partial(opened.fetch, key),
             opened.at,
             views.described(own.attrs),
@@ -75,6 +75,12 @@ def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset
     if "time" in plain.dims and len(shown := opened.steps(pinned)) < plain.sizes["time"]:
         plain = plain.isel(time=description.steps().searchsorted(shown))
     return plain, job
+
+
+def axes_noted(x: xr.DataArray | xr.Dataset) -> DatasetMetadataProto | None:
+    """For a save, which is to have these labels, and not its source's."""
+    axes = {name: x[name].values for name in MAP if name in x.indexes and x[name].dtype.kind in "iuf"}
+    return noted(axes, axes.get("lon", np.zeros(0))) if axes else None
 
 
 class _Opened:

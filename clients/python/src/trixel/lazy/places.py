@@ -67,7 +67,6 @@ class Source(Node):
     catalog: Catalog
     placed: Placed | None
     name: str = ""
-    is_of_a_view: bool = False
     fetch: Callable[[Catalog, Index], Values] | None = None
     check: Callable[[Catalog], object] = lambda _: None
     description: str = ""

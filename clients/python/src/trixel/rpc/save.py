@@ -8,6 +8,7 @@ from trixel.rpc.fetch import Download
 from trixel.rpc.node import Node
 from trixel.v1.fetch_pb2 import ResultFrame
 from trixel.v1.job_pb2 import Confirmation
+from trixel.v1.model_pb2 import DatasetMetadataProto
 from trixel.v1.save_pb2 import SaveRequest
 
 
@@ -15,10 +16,15 @@ class Save(Download):
     """A download whose blocks stay on the node. After a failure, the next node computes them all again."""
 
     def __init__(
-        self, federation: Federation, job: Confirmation, dataset: str, on_progress: Callable[[float], None]
+        self,
+        federation: Federation,
+        job: Confirmation,
+        dataset: str,
+        axes: DatasetMetadataProto | None,
+        on_progress: Callable[[float], None],
     ) -> None:
         super().__init__(federation, job.job, on_progress=on_progress)
-        self._dataset = dataset
+        self._dataset, self._axes = dataset, axes
         self._seen_version = job.snapshot
         self._has_failed_at_storing = False
 
@@ -43,6 +49,7 @@ class Save(Download):
             request = SaveRequest(
                 job=timed.job,
                 dataset=self._dataset,
+                axes=self._axes,
                 seen_version=self._seen_version,
                 timeout_millis=timed.timeout_millis,
                 catalog_timeout_millis=timed.catalog_timeout_millis,

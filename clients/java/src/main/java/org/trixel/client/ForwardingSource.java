@@ -2,6 +2,7 @@ package org.trixel.client;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
@@ -52,6 +53,11 @@ abstract class ForwardingSource implements CellSource {
     @Override
     public List<IngestUnit> units() {
         return source.units();
+    }
+
+    @Override
+    public OptionalInt firstLongitude() {
+        return source.firstLongitude();
     }
 
     @Override

@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.FileDescription;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.protocol.DescriptionWire;
 import org.trixel.protocol.v1.DescriptionProto;
 import org.trixel.protocol.v1.IngestManifest;
@@ -27,9 +29,13 @@ final class UnitSources {
     private final Map<Long, DescriptionProto> descriptions = new HashMap<>();
     private @Nullable FileDescription first;
     private long firstKey;
+    private OptionalInt firstLongitude = OptionalInt.empty();
 
     /** Returns the bytes that its description adds to the manifest. */
     int add(CellSource cells) {
+        if (firstLongitude.isEmpty() && cells.schema().geometry() instanceof Geometry.Swath) {
+            firstLongitude = cells.firstLongitude();
+        }
         int known = descriptions.size();
         var source = new Source(
                 cells.experiment(), cells.description().map(this::keep).orElse(0L));
@@ -44,6 +50,7 @@ final class UnitSources {
     /** A manifest of nothing but the units from one index of {@code all} up to another. */
     IngestManifest.Builder list(List<IngestUnit> all, int from, int to) {
         IngestManifest.Builder manifest = IngestManifest.newBuilder().setFirstUnit(from);
+        firstLongitude.ifPresent(manifest::setFirstLongitude);
         for (IngestUnit unit : all.subList(from, to)) {
             switch (unit) {
                 case IngestUnit.Step step -> manifest.addSteps(step.time());

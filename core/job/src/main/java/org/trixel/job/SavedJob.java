@@ -37,7 +37,8 @@ public record SavedJob(Stage stage, String fingerprint) {
 
     /** Refuses a job that could be no stage, or whose range starts or ends inside a period. */
     public static SavedJob of(String dataset, Job job, String regionsGeoJson, Map<String, Long> overlaps) {
-        SavedJob saved = new SavedJob(Stage.of(dataset, job, overlaps), fingerprintOf(job.spec(), regionsGeoJson, false));
+        SavedJob saved =
+                new SavedJob(Stage.of(dataset, job, overlaps), fingerprintOf(job.spec(), regionsGeoJson, false));
         saved.checkInStepWith(saved.origin());
         return saved;
     }
@@ -48,7 +49,8 @@ public record SavedJob(Stage stage, String fingerprint) {
      */
     public boolean isButForEmptyPeriods(String text) {
         JobSpec own = stage.job().spec();
-        return own.regionsFile().isEmpty() && fingerprintOf(own, "", true).equals(fingerprintOf(JobSpec.parse(text), "", true));
+        return own.regionsFile().isEmpty()
+                && fingerprintOf(own, "", true).equals(fingerprintOf(JobSpec.parse(text), "", true));
     }
 
     private static String fingerprintOf(JobSpec spec, String regionsGeoJson, boolean dropsGuards) {

@@ -163,7 +163,7 @@ public final class DatasetWire {
         return message.build();
     }
 
-    private static DatasetMetadata decode(DatasetMetadataProto message) {
+    public static DatasetMetadata decode(DatasetMetadataProto message) {
         Map<String, Map<String, Object>> variables = new LinkedHashMap<>();
         message.getVariablesList()
                 .forEach(variable ->

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -19,8 +20,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.cf.CfFile;
+import org.trixel.formats.read.cf.LongitudeLabels;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
@@ -156,6 +159,18 @@ record FileSource(
     @Override
     public List<IngestUnit> units() {
         return cells.units();
+    }
+
+    @Override
+    public OptionalInt firstLongitude() {
+        return errors.run(() -> {
+            for (FileArray array : arrays.arrays()) {
+                if (array.path().equals(cells.sources().longitude())) {
+                    return LongitudeLabels.convention(array);
+                }
+            }
+            return OptionalInt.empty();
+        });
     }
 
     @Override

@@ -71,6 +71,7 @@ public final class SlabEncoder {
         source.description().ifPresent(description -> header.getSaidBuilder().putAllFacts(description.facts()));
         List<IngestUnit> units = source.units();
         if (source.schema().geometry() instanceof Geometry.Swath) {
+            source.firstLongitude().ifPresent(header::setFirstLongitude);
             return header.setGranule(((IngestUnit.Granule) units.getFirst()).name())
                     .build();
         }

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellPositions;
@@ -46,6 +47,7 @@ public final class SlabSource implements StreamedSource {
     private final Schema schema;
     private final List<IngestUnit> units;
     private final Experiment experiment;
+    private final OptionalInt firstLongitude;
     private final Optional<FileDescription> description;
     private final CutterLimits limits;
     private final Supplier<Slab> slabs;
@@ -77,6 +79,9 @@ public final class SlabSource implements StreamedSource {
         this.rows = header.getRows();
         this.columns = header.getColumns();
         this.experiment = new Experiment(header.getExperiment());
+        this.firstLongitude = header.hasFirstLongitude()
+                ? OptionalInt.of(header.getFirstLongitude() < 0 ? -180 : 0)
+                : OptionalInt.empty();
         this.description = Optional.of(header)
                 .filter(SlabSourceProto::hasSaid)
                 .map(given -> FileDescription.of(given.getSaid().getFactsMap()));
@@ -294,6 +299,11 @@ public final class SlabSource implements StreamedSource {
     @Override
     public Optional<FileDescription> description() {
         return description;
+    }
+
+    @Override
+    public OptionalInt firstLongitude() {
+        return firstLongitude;
     }
 
     @Override

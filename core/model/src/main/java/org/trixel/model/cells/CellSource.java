@@ -2,6 +2,7 @@ package org.trixel.model.cells;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.FileDescription;
@@ -37,6 +38,11 @@ public interface CellSource extends AutoCloseable {
     /** What its file says of itself. Without that, its units replace any. */
     default Optional<FileDescription> description() {
         return Optional.empty();
+    }
+
+    /** Of a swath: whether its file counts longitudes from -180 or from 0 degrees, if they show that. */
+    default OptionalInt firstLongitude() {
+        return OptionalInt.empty();
     }
 
     int rows();

@@ -27,7 +27,7 @@ public record DatasetMetadata(
     public static final String FIRST_LONGITUDE = "first_longitude";
     public static final String DESCENDING_AXES = "descending_axes";
 
-    /** That of a result on the source's grid, which keeps the way in which the source's file labelled its axes. */
+    /** The same, but with the source's way of labelling latitudes and longitudes. */
     public DatasetMetadata withAxesOf(DatasetMetadata source) {
         return with(source, name -> name.equals(FIRST_LONGITUDE) || name.equals(DESCENDING_AXES) || isOfAxis(name));
     }
@@ -51,6 +51,7 @@ public record DatasetMetadata(
 
     private static <T> Map<String, T> joined(Map<String, T> own, Map<String, T> others, Predicate<String> isTaken) {
         Map<String, T> all = new LinkedHashMap<>(own);
+        all.keySet().removeIf(isTaken);
         others.entrySet().stream()
                 .filter(each -> isTaken.test(each.getKey()))
                 .forEach(each -> all.put(each.getKey(), each.getValue()));

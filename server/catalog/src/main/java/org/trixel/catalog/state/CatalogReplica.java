@@ -208,7 +208,13 @@ public final class CatalogReplica implements AutoCloseable {
                     LEAVE,
                     ADOPT_SEAT_PLAN -> view.publishAfterEntry(outcome.changedDataset());
             case STAND_IN -> view.publishStandIn(outcome.head(), outcome.map());
-            default -> view.publish(outcome.head(), outcome.map());
+            default -> {
+                if (outcome.changedDataset().isPresent()) {
+                    view.publishAfterEntry(outcome.changedDataset());
+                } else {
+                    view.publish(outcome.head(), outcome.map());
+                }
+            }
         }
         releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));
         if (entry.hasProposal()) {

@@ -182,7 +182,7 @@ public record SaveService(
                     PieceCutter.MAX_LAYERS);
         }
         job.checkWholePeriods(job.origin(), new SaveDescriber(catalog.view(), plan)::hasCells);
-        var _ = DatasetCheck.decode(creationOf(plan, job));
+        var _ = DatasetCheck.decode(creationOf(request, plan, job));
         Optional<Dataset> target = existing(caller, job);
         long lastSave = target.flatMap(dataset -> catalog.saves().of(dataset.id()))
                 .map(SavedDataset::getLastVersion)
@@ -251,13 +251,16 @@ public record SaveService(
         }
     }
 
-    private static Command.Create creationOf(JobPlan plan, SavedJob job) {
+    private static Command.Create creationOf(SaveRequest request, JobPlan plan, SavedJob job) {
         Dataset stage = job.stage().dataset();
         return Command.Create.newBuilder()
                 .setRequest(plan.id().text())
                 .setDataset(DatasetWire.encode(
                         new Dataset(stage.name(), stage.schema(), Halo.DEFAULT, stage.readerOptions())
-                                .with(stage.metadata())
+                                .with(
+                                        request.hasAxes()
+                                                ? stage.metadata().withAxesOf(DatasetWire.decode(request.getAxes()))
+                                                : stage.metadata())
                                 .with(job.stage().tileSize(plan.tilings()))))
                 .setSaved(SavedDataset.newBuilder()
                         .setFingerprint(job.fingerprint())
@@ -325,7 +328,7 @@ public record SaveService(
     private Optional<Dataset> create(Attempt attempt) {
         SavedJob job = attempt.job();
         return attempt.caller().acting("dataset create", job.stage().name(), () -> {
-            catalog.createSaved(creationOf(attempt.plan(), job), attempt.timeout());
+            catalog.createSaved(creationOf(attempt.request(), attempt.plan(), job), attempt.timeout());
             return existing(attempt.caller(), job);
         });
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -132,6 +133,11 @@ record InspectedFile(
         @Override
         public List<IngestUnit> units() {
             return units;
+        }
+
+        @Override
+        public OptionalInt firstLongitude() {
+            return opened().firstLongitude();
         }
 
         @Override

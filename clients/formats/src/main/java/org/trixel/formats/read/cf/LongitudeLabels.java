@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
@@ -20,6 +21,25 @@ public final class LongitudeLabels {
 
     /** From where they run eastward. Empty if they lie from -180 to 180, and cannot cross the antimeridian. */
     public static OptionalDouble first(FileArray longitudes) throws IOException {
+        DoubleSummaryStatistics labels = rangeOf(longitudes);
+        double least = labels.getMin();
+        double greatest = labels.getMax();
+        if (least >= -180 && greatest < 180) {
+            return greatest - least > 180 ? OptionalDouble.of(-180) : OptionalDouble.empty();
+        }
+        // Halfway round the gap, which no rounding of a label crosses.
+        double halfway = Math.rint(Math.min(least, (least + greatest - 360) / 2) * 1e6) / 1e6;
+        return OptionalDouble.of(least >= 0 && greatest < 360 ? 0 : halfway);
+    }
+
+    /** -180 or 0, if they lie where only labels from there can. One granule of a swath often does not tell. */
+    public static OptionalInt convention(FileArray longitudes) throws IOException {
+        DoubleSummaryStatistics labels = rangeOf(longitudes);
+        boolean isNegative = labels.getMin() < 0;
+        return isNegative == (labels.getMax() > 180) ? OptionalInt.empty() : OptionalInt.of(isNegative ? -180 : 0);
+    }
+
+    private static DoubleSummaryStatistics rangeOf(FileArray longitudes) throws IOException {
         ArrayPlane plane = FileGeometry.inFileOrder(longitudes.dimensions());
         var reader = new PlaneReader(ValidRange.without(longitudes), plane, new ChunkCache(() -> CACHE_BYTES));
         var labels = new DoubleSummaryStatistics();
@@ -31,13 +51,6 @@ public final class LongitudeLabels {
                     .filter(label -> Math.abs(label) <= FARTHEST)
                     .forEach(labels);
         }
-        double least = labels.getMin();
-        double greatest = labels.getMax();
-        if (least >= -180 && greatest < 180) {
-            return greatest - least > 180 ? OptionalDouble.of(-180) : OptionalDouble.empty();
-        }
-        // Halfway round the gap, which no rounding of a label crosses.
-        double halfway = Math.rint(Math.min(least, (least + greatest - 360) / 2) * 1e6) / 1e6;
-        return OptionalDouble.of(least >= 0 && greatest < 360 ? 0 : halfway);
+        return labels;
     }
 }

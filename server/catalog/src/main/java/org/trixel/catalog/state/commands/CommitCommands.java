@@ -91,6 +91,7 @@ final class CommitCommands {
                 commitCommands.clearForSave(manifest, conflicts, version);
             }
             commitCommands.add(manifest, batches, conflicts, version);
+            datasets.noteLongitudes(commitCommands.dataset, manifest);
             commitCommands.finish(version);
             return commitCommands.unitsLost;
         });

@@ -22,12 +22,15 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.DropRecord;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.dataset.DatasetMetadata;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DatasetProto;
+import org.trixel.protocol.v1.IngestManifest;
 
 /**
  * Applies the commands that create, drop and restore datasets, and that widen their halos. A widening takes two entries: the
@@ -206,6 +209,20 @@ final class DatasetCommands {
                     dataset.halo().union(halo));
         }
         return update(dataset, stored -> stored.setHalo(widen.getHalo()));
+    }
+
+    /** A swath's sample may not have shown how its files label longitudes. The first granule that does then decides. */
+    void noteLongitudes(Dataset dataset, IngestManifest manifest) {
+        if (manifest.hasFirstLongitude()
+                && dataset.schema().geometry() instanceof Geometry.Swath
+                && !dataset.metadata().attributes().containsKey(DatasetMetadata.FIRST_LONGITUDE)) {
+            update(
+                    dataset,
+                    stored -> stored.getMetadataBuilder()
+                            .addAttributesBuilder()
+                            .setName(DatasetMetadata.FIRST_LONGITUDE)
+                            .addNumbers(manifest.getFirstLongitude()));
+        }
     }
 
     private static void checkNotCancelled(Dataset dataset, Command.Widen widen) {

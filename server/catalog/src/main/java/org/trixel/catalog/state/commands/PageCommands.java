@@ -48,6 +48,7 @@ record PageCommands(StateTransition transition, DatasetCommands datasets) {
                     CommitCommands commits = new CommitCommands(transition, dataset);
                     new ManifestCheck(transition).check(page, dataset).forEach(commits::stage);
                     commits.keepDescriptions(page);
+                    datasets.noteLongitudes(dataset, page);
                     commits.finish(transition.head().getVersion());
                     add(ingest, bulk, stage);
                     return 0;
