@@ -109,7 +109,7 @@ def test_a_swath_takes_its_labels_from_the_first_granule_that_shows_them(store, 
         each.to_netcdf(path := tmp_path / f"{day}.nc")
         store.ingest(name, create=True, **{"data": each, "granule": str(day)} if way == "memory" else {"data": [path]})
     x, file = store[name].wind, xr.concat(granules, "obs").wind
-    assert x.where(x.lon < 100).count().compute() == file.where(file.lon < 100).count()
+    assert x.where(abs(x.lon + 35) < 135).count().compute() == file.where(abs(file.lon + 35) < 135).count()
 
 
 @pytest.mark.parametrize(("name", "west", "east"), [("east", 330, 40), ("east", -30, 40), ("west", 120, 220)])
