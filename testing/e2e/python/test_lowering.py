@@ -1,5 +1,6 @@
 """What the nodes compute comes back under the right labels, and costs the client little."""
 
+import os
 import time
 import tracemalloc
 import warnings
@@ -12,6 +13,7 @@ import pytest
 import xarray as xr
 
 import trixel as tx
+from harness.cluster import REPOSITORY
 from harness.notebook_data import grid
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -47,9 +49,9 @@ def assert_as_xarray(formula, x, plain):
     xr.testing.assert_allclose(found.compute(), wanted, rtol=1e-9, check_dim_order=False)
 
 
-@pytest.mark.usefixtures("command_on_path")
 @pytest.mark.parametrize("name", MEMBERS)
-def test_members_keep_their_own_values(on_nodes, name, tmp_path):
+def test_members_keep_their_own_values(on_nodes, name, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(REPOSITORY), prepend=os.pathsep)
     (plain := grid(2, ["v"], LAT, LON, time=DAYS[:6], member=MEMBERS[name])).to_netcdf(tmp_path / "a.nc")
     on_nodes.ingest(name, tmp_path / "a.nc", create=True, time="time")
     for formula in "x.weighted(x.lat).mean(['time', 'lat', 'lon'])", "(x - x.mean('time'))[:, ::-2].std('time')":
@@ -139,12 +141,15 @@ def test_filled_days_can_be_smoothed(store, data):
         ("(x.groupby('time.month') - normal).std('time')", True),
         ("(x.groupby('time.month') - (normal * 0 + normal.month * (normal.lat > 0))).std('time')", False),
         ("(x.time.dt.dayofyear * x.lat * x.lon * x).mean()", False),
+        ("x.where(x.lat**2 + x.lon**2 < 900).mean() + (np.sinh(x.lat * x.lon / 999) * x).mean()", False),
         ("xr.ones_like(x).sum()", False),
     ],
 )
-def test_a_local_array_is_not_written_out_for_every_cell(on_nodes, data, formula, is_refused):
+def test_a_local_array_is_not_written_out_for_every_cell(on_nodes, data, formula, is_refused, monkeypatch):
+    monkeypatch.setattr("trixel.result.assembly._KEPT_BYTES", 0)
     x, plain = on_nodes["wide"].v, data["wide"].v
-    names = {"xr": xr, "normal": plain.groupby("time.month").mean()}
+    names = {"np": np, "xr": xr, "normal": plain.groupby("time.month").mean()}
+    wanted = eval(formula, names | {"x": plain})
     tracemalloc.start()
     with pytest.raises(tx.Refused, match="max_cell_bytes") if is_refused else nullcontext():
         found = eval(formula, names | {"x": x}).compute()
@@ -152,7 +157,7 @@ def test_a_local_array_is_not_written_out_for_every_cell(on_nodes, data, formula
     tracemalloc.stop()
     assert peak < plain.nbytes / 2
     if not is_refused:
-        xr.testing.assert_allclose(found, eval(formula, names | {"x": plain}))
+        xr.testing.assert_allclose(found, wanted)
 
 
 def test_no_step_changes_the_options_of_the_process(store, monkeypatch):
@@ -161,5 +166,15 @@ def test_no_step_changes_the_options_of_the_process(store, monkeypatch):
         return float(anomaly.coarsen(lat=3).mean().rolling(time=3).median().std())
 
     monkeypatch.setattr(xr.set_options, "_apply_update", None)
-    with ThreadPoolExecutor(2) as pool:
-        assert len(set(pool.map(analysis, [store["days"].v] * 2))) == 1
+    analysis(store["days"].v)
+    filters = list(warnings.filters)
+    with ThreadPoolExecutor(8) as pool:
+        assert len(set(pool.map(analysis, [store["days"].v] * 16))) == 1
+    assert warnings.filters == filters
+
+
+def test_a_result_can_be_written_by_xarray(store, tmp_path):
+    step = store["gappy"].isel(time=0)
+    for each in step, step.compute():
+        each.to_netcdf(tmp_path / "step.nc")
+        xr.testing.assert_equal(xr.load_dataset(tmp_path / "step.nc"), step.compute())

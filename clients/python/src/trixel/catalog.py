@@ -4,7 +4,7 @@ import json
 import math
 import uuid
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -15,7 +15,7 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
-from trixel import period_notes, times
+from trixel import period_notes, times, warning_filters
 from trixel.labels import COORDINATE, Meaning
 from trixel.query.area import FIRST_LONGITUDE, MICRO, Arc, Area, Axes, Box
 from trixel.query.expression import Level
@@ -45,7 +45,9 @@ def one_version() -> Iterator[None]:
     """Within it, the newest version stays the one that the first question found."""
     token = _settled.set({} if (outer := _settled.get()) is None else outer)
     try:
-        yield
+        # Every step and every run begins here.
+        with warning_filters.kept() if outer is None else nullcontext():
+            yield
     finally:
         _settled.reset(token)
 

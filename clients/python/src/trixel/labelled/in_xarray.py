@@ -1,6 +1,5 @@
 """Takes a step on plain xarray objects with lazy values."""
 
-import math
 import operator
 from collections.abc import Callable, Sequence
 from functools import cache
@@ -47,6 +46,8 @@ def _taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], option
         # In arithmetic on chunked groups, xarray would give the other operand to Dask.
         arguments = [_deferred(each) for each in arguments]
     first, *others = arguments
+    if name in ("to_netcdf", "to_zarr"):
+        arguments = first, *others = [fit_for_files(first), *others]
     if name in ("isel", "[]"):
         # xarray would take one lazy position for an array of them.
         others, options = mapped(
@@ -114,16 +115,29 @@ def _with_paired_labels(name: str, arguments: Sequence[Any], options: dict[str, 
 def _is_a_large_broadcast(name: str, operands: Sequence[Any]) -> bool:
     """A formula of labels, such as `dayofyear * lat * lon`, can be as large as all the cells."""
     arrays = [each for each in operands if isinstance(each, xr.DataArray)]
-    if not (hasattr(operator, f"__{name}__") or name.startswith("numpy.")) or any(map(sources.nodes_in, arrays)):
+    is_cellwise = hasattr(operator, f"__{name}__") or name.startswith("numpy.") or name == "where"
+    if not is_cellwise or any(map(sources.nodes_in, arrays)):
         return False
-    size = math.prod({dim: length for each in arrays for dim, length in each.sizes.items()}.values())
-    return size > max([graph.MAX_WRITTEN_OUT, *(each.size for each in arrays)])
+    sizes = {dim: length for each in arrays for dim, length in each.sizes.items()}
+    shapes = [tuple(length if dim in each.dims else 1 for dim, length in sizes.items()) for each in arrays]
+    return all(each.dtype.kind in "biuf" for each in arrays) and graph.stays_a_formula(shapes)
 
 
 def _deferred(x: Any) -> Any:
     if isinstance(x, xr.Dataset):
         return x.map(_deferred, keep_attrs=True)
     return x.copy(data=Deferred(methods.node_of(x))) if isinstance(x, xr.DataArray) else x
+
+
+def fit_for_files(x: Any) -> Any:
+    """Without those attributes of a stored dataset that a NetCDF file cannot hold."""
+    x = x.copy(deep=False)
+    x.attrs = {
+        name: each
+        for name, each in x.attrs.items()
+        if not (name in ("resolution", "gaps") and isinstance(each, dict | list))
+    }
+    return x
 
 
 def loaded(x: Any) -> Any:

@@ -12,6 +12,7 @@ from trixel.catalog import Catalog
 from trixel.errors import Refused
 from trixel.jobs import Submission, as_in_numpy, warn
 from trixel.labelled.crossing import OneJob, UnlabelledError, in_jobs_terms
+from trixel.labelled.in_xarray import fit_for_files
 from trixel.labelled.methods import node_of
 from trixel.labelled.sources import nodes_in
 from trixel.lazy import evaluation, graph, plans
@@ -39,7 +40,7 @@ def computed(plain: Any, max_bytes: int) -> Any:
         for name, each in next(iter(run.attributes), {}).items()
         if all(other.get(name) == each for other in run.attributes)
     }
-    return result.assign_attrs(
+    return fit_for_files(result).assign_attrs(
         {name: shared[name] for name in ("job", "job_id", "snapshot", "snapshot_id") if name in shared}
     )
 

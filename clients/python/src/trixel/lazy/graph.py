@@ -25,6 +25,7 @@ Index: TypeAlias = tuple[NDArray[np.intp], ...]
 UNUSED = -1
 # A local array is written out for further places only up to so many values.
 MAX_WRITTEN_OUT = 2**18
+_FEW_VALUES = 256
 # Each takes the value so far and the next, and has a start.
 SCANS: dict[str, tuple[Callable[..., Any], float]] = {
     "cumsum": (np.add, 0),
@@ -292,12 +293,18 @@ def take_along(node: Node, positions: Any, axis: int) -> Node:
     return take(node, tuple(index), shape)
 
 
+def stays_a_formula(shapes: Sequence[Shape]) -> bool:
+    """Whether local arrays of these shapes are left apart. The nodes may know `lat` and `lon`, and not `lat * lon`."""
+    shape = np.broadcast_shapes(*shapes)
+    is_wide = sum(length > 1 for length in shape) > 1 and math.prod(shape) > _FEW_VALUES
+    return is_wide and sum(math.prod(each) > 1 for each in shapes) > 1
+
+
 def cellwise(function: Callable[..., Any], dtype: Any, arguments: Sequence[Node]) -> Node:
     shape = np.broadcast_shapes(*(each.shape for each in arguments))
     arguments = [broadcast(each, shape) for each in arguments]
     known = [each.values for each in arguments if isinstance(each, Local)]
-    most = max([MAX_WRITTEN_OUT, *(each.size for each in known)])
-    if len(known) == len(arguments) and math.prod(np.broadcast_shapes(*(each.shape for each in known))) <= most:
+    if len(known) == len(arguments) and not stays_a_formula([each.shape for each in known]):
         with np.errstate(all="ignore"):
             return Local(shape, np.dtype(dtype), np.asarray(function(*known), dtype))
     return Cellwise(shape, np.dtype(dtype), tuple(arguments), function)

@@ -30,6 +30,10 @@ def picked(compact: Values, index: Index, ndim: int) -> Values:
 
 
 def values_of(roots: Sequence[Node], known: dict[Node, Values]) -> list[Values]:
+    return list(map(_whole, _compact(roots, known), roots))
+
+
+def _compact(roots: Sequence[Node], known: dict[Node, Values]) -> list[Values]:
     """An array is let go after its last use."""
     needed = list(graph.walk(*roots, into=lambda each: each not in known and bool(each.size)))
     uses = Counter([*roots, *(each for node in needed if node not in known for each in node.inputs)])
@@ -46,7 +50,18 @@ def values_of(roots: Sequence[Node], known: dict[Node, Values]) -> list[Values]:
             uses.subtract(node.inputs)
             for each in {each for each in node.inputs if not uses[each]}:
                 known[each] = np.zeros(0)
-    return [_whole(known[each], each) for each in roots]
+    return [known[each] for each in roots]
+
+
+def is_small_and_local(node: Node) -> bool:
+    steps = list(graph.walk(node))
+    shape = np.broadcast_shapes(*(each.values.shape for each in steps if isinstance(each, Local)))
+    return all(isinstance(each, Cellwise | Local) for each in steps) and math.prod(shape) <= graph.MAX_WRITTEN_OUT
+
+
+def as_local(node: Node) -> Local:
+    """For one that `is_small_and_local`."""
+    return Local(node.shape, node.dtype, _compact([node], {})[0])
 
 
 def _whole(compact: Values, node: Node) -> Values:

@@ -14,7 +14,7 @@ import numpy as np
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, clocks, drivers, fusion, graph, groupings, rewrites, shortcuts, tables
+from trixel.lazy import arithmetic, clocks, drivers, fusion, graph, groupings, in_numpy, rewrites, shortcuts, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
 from trixel.lazy.places import Placed, Source, as_selected, covering, used, wrapped
 from trixel.lazy.tables import Dates, Field
@@ -56,6 +56,14 @@ class _NotAlongTimeError(LackingError):
     def __init__(self, node: Scanned) -> None:
         super().__init__(node)
         self.scan = node
+
+
+class _LocalFormulaError(LackingError):
+    """The nodes lack a function of small local arrays, whose values may yet be a table."""
+
+    def __init__(self, step: Node) -> None:
+        super().__init__(step)
+        self.step = step
 
 
 class _SharedVisitError(Exception):
@@ -156,6 +164,8 @@ class Lowering:
                 return wanted(_Job(self, node, staged, shares_visits=shares_visits))
             except _SharedVisitError:
                 shares_visits = False
+            except _LocalFormulaError as error:
+                node, staged = rewrites.substituted(node, {error.step: in_numpy.as_local(error.step)}), {}
             except _NotAlongTimeError as error:
                 scan = error.scan
                 length = scan.shape[scan.axis]
@@ -437,6 +447,8 @@ class _Job:
                     )
                 case Scanned():
                     found = self._scan(node)
+            if found is None and isinstance(node, Cellwise) and in_numpy.is_small_and_local(node):
+                raise _LocalFormulaError(node)
             if found is None:
                 raise LackingError(node if not isinstance(node, Local) else self._node)
             self._formulas[node] = found
