@@ -6,7 +6,8 @@ import pytest
 import xarray as xr
 
 import trixel as tx
-from harness.notebook_data import grid
+from harness.notebook_data import BASINS, grid, swath
+from trixel.labelled import rows
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::trixel.CoverageWarning")
 
@@ -18,6 +19,11 @@ def data():
     return {
         "rain": grid(1, ["v"], [10, 20, 30, 40], [0, 10, 20, 30], time=DAYS),
         "air": grid(2, ["v"], [10, 20], [0, 10], time=DAYS, plev=[850.0, 500]),
+        "year": grid(3, ["v"], [10, 20, 45], [0, 10], time=pd.date_range("2020-01-01", "2020-12-31", freq="7D")).fillna(
+            1
+        ),
+        "falling": grid(4, ["v"], [39, 21, 12], [1, 121, 241], time=DAYS),
+        "ships": swath(5),
     }
 
 
@@ -61,3 +67,143 @@ def test_repeated_labels_are_not_taken_for_distinct_ones(store, tmp_path, picks)
     for way in lambda: x.download(tmp_path / "v.nc"), lambda: x.groupby(tx.degrees(90)).count():
         with pytest.raises(tx.Refused, match="cannot label"):
             way()
+
+
+def test_a_part_of_a_cycle_is_all_that_its_job_gives(store, data, tmp_path):
+    found, wanted = (each["year"].v.groupby("time.month").max().isel(month=6) for each in (store, data))
+    for result in found.open(), found.submit().result(), xr.load_dataset(found.download(tmp_path / "v.nc")):
+        assert_same(result.v.load(), wanted)
+
+
+def test_groups_that_keep_their_steps_are_refused_with_the_remedy(store):
+    with pytest.warns(UserWarning, match="keeps every step"), pytest.raises(tx.Refused, match="names 'time' too"):
+        store["rain"].v.resample(time="MS").mean(["lat", "lon"]).save("series")
+
+
+@pytest.mark.parametrize("formula", ["x.sel(time=x.time.dt.day > 0).sum('time')", "x.integrate('time', 'D')"])
+def test_a_file_and_a_save_are_of_the_newest_version(store, data, tmp_path, formula):
+    name, plain = f"late_{len(formula)}", data["rain"].fillna(1)
+    store.ingest(name, plain.drop_isel(time=[4, 5]), create=True)
+    x = eval(formula, {"x": store[name].v})
+    store.ingest(name, plain.isel(time=[4, 5]))
+    for found in xr.load_dataset(x.download(tmp_path / "v.nc")), x.save(f"{name}_saved").compute():
+        assert_same(found.v, eval(formula, {"x": plain.v}))
+
+
+@pytest.mark.parametrize(
+    "road",
+    [
+        "x.download(path)",
+        "x.submit().result()",
+        "store.job(x.submit().id).download(path)",
+        "x.open().load()",
+        "x.save('logarithms')",
+        "np.log(dry).groupby(tx.degrees(90)).mean().compute()",
+    ],
+)
+def test_no_road_passes_over_an_infinity(store, tmp_path, road):
+    dry = store["rain"].v.where(store["rain"].v > 2, 0)
+    names = {"x": np.log(dry).mean("time"), "dry": dry, "store": store, "path": tmp_path / "v.nc", "np": np, "tx": tx}
+    with pytest.raises(tx.Refused, match="no infinities"):
+        eval(road, names)
+    assert "logarithms" not in store and not names["path"].exists()
+
+
+@pytest.mark.parametrize(
+    "picked",
+    [
+        "x.sel(lat=21, lon=29, method='nearest')",
+        "x.sel(lat=20, lon=30).resample(time='1D').mean()",
+        "x.isel(lat=1).resample(time='1D').mean()",
+        "x.isel(lat=xr.DataArray([3, 1, 3], dims='station'), lon=xr.DataArray([0, 2, 1], dims='station'))",
+        "x.isel(time=[3, 9, 3]).rolling(time=2).mean()",
+    ],
+)
+def test_a_match_is_at_the_drivers_own_places(store, data, picked):
+    found, wanted = (eval(picked, {"x": each["rain"].v, "xr": xr}) for each in (store, data))
+    places = {name: wanted[name] for name in ("time", "lat", "lon")}
+    assert_same(store["rain"].v.match_cell(found).compute(), data["rain"].v.sel(places))
+
+
+def test_a_picked_row_is_grouped_where_it_lies(store, data):
+    found = store["rain"].v.sel(lat=30).resample(time="1D").max().groupby(tx.degrees(20)).count("time").compute()
+    assert found.sel(lat=40).sum() == data["rain"].v.sel(lat=30).count()
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "x.match_cell(x.mean('lon'))",
+        "x.match_cell(x.groupby(tx.regions(BASINS)).mean())",
+        "x.mean(['lat', 'lon']).match_nearest(x, km=500)",
+        "x.mean('lat').groupby(tx.regions(BASINS)).mean()",
+        "x.groupby(tx.degrees(10)).mean().sel(lat=25).max('time').groupby(tx.degrees(30)).mean()",
+    ],
+)
+def test_values_without_a_position_are_not_put_on_the_equator(store, formula):
+    with pytest.raises(tx.Refused, match="needs their position"):
+        eval(formula, {"x": store["rain"].v, "tx": tx, "BASINS": BASINS}).compute()
+
+
+def test_a_mask_on_picked_steps_stays_on_the_nodes(cluster, data):
+    with tx.connect(cluster.env()["TRIXEL_URL"], cluster.env()["TRIXEL_TOKEN"], max_cell_bytes=0) as strict:
+        x, plain = strict["rain"].v.isel(time=slice(2, 7)), data["rain"].v.isel(time=slice(2, 7))
+        clear = x.where(strict["rain"].v.match_cell(x) < 9)
+        assert_same(clear.mean("time").compute(), plain.where(plain < 9).mean("time"))
+        assert "with" not in clear.groupby(tx.degrees(30), time="1D").agg(rain="mean", samples="count").to_job()
+
+
+def test_a_reduced_match_has_its_own_labels(store, data):
+    match = store["rain"].v.match_cell(store["falling"].v)
+    np.testing.assert_array_equal(match.mean("time").lat.values, data["falling"].lat)
+    np.testing.assert_array_equal(match.mean(["lat", "lon"]).time.values, DAYS)
+    np.testing.assert_array_equal(match.lat.values[0, :, 0], [40, 20, 10])
+    np.testing.assert_array_equal(match.time.compute().lat, data["falling"].lat)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_periods_beyond_a_partners_data_are_no_partners(store, data, is_saved):
+    days = store["rain"].v.sel(time=slice("2020-01", "2020-02")).resample(time="1D").count()
+    days = days.save("daily_counts").v if is_saved else days
+    found = days.match_cell(store["year"].v.sel(time=slice("2020-01", "2020-02")), within="12h").count("time")
+    assert (found.sel(lat=[10, 20]).compute() == 2).all()
+
+
+def test_cells_outside_a_curvilinear_partners_selection_have_no_sum(store):
+    y, x = np.mgrid[:4, :3]
+    places = {"time": DAYS[:2], "lat": (("y", "x"), 10.0 + y + 0.1 * x), "lon": (("y", "x"), x + 0.2 * y)}
+    store.ingest("radar", xr.Dataset({"v": (("time", "y", "x"), np.ones((2, 4, 3)))}, places), create=True)
+    radar = store["radar"].v
+    assert radar.sel(lat=slice(10, 11.5)).sum("time").match_nearest(radar, km=1).mean().compute() == 2
+
+
+def test_a_matched_cycle_has_only_the_members_that_occur(store):
+    summer = store["year"].v.sel(time=slice("2020-06", "2020-08")).groupby("time.month").mean()
+    for driver in store["rain"].v, store["ships"].wind:
+        assert summer.match_cell(driver).compute().month.values.tolist() == [6, 7, 8]
+
+
+def test_a_swaths_groups_meet_only_the_selected_members(store):
+    ships, normal = store["ships"].wind.groupby("time.month"), store["year"].v.groupby("time.month").mean().fillna(1)
+    assert (ships - normal.sel(month=[1, 7])).count().compute() > 0
+    assert (ships - normal.sel(month=[6, 7])).count().compute() == 0
+
+
+def test_a_written_job_has_the_labels_of_all_that_comes_of_it(store, data):
+    job = {"from": "falling", "time": ["2020-01-01", "2020-01-03"], "group": {"grid": "falling", "time": "day"}}
+    days = store.query(job | {"compute": {"v": "count(falling.v)"}}).v
+    np.testing.assert_array_equal(days.compute().lon, data["falling"].lon)
+    np.testing.assert_array_equal(days.lon.values, data["falling"].lon)
+
+
+def test_operands_without_a_shape_are_of_one_version(store, data, monkeypatch):
+    store.ingest("changing", xr.ones_like(data["rain"]), create=True)
+    boxes, fetched = store["changing"].v.groupby(tx.degrees(20)).mean(), rows.fetched
+
+    def fetched_and_replaced(*arguments):
+        found = fetched(*arguments)
+        store.ingest("changing", xr.ones_like(data["rain"]) * 2)
+        return found
+
+    monkeypatch.setattr(rows, "fetched", fetched_and_replaced)
+    assert abs(boxes - boxes.mean("time")).max() == 0
