@@ -92,6 +92,15 @@ def test_a_save_has_the_labels_that_it_was_given(store, name, step):
     assert_same(mean.save(name).v, mean.compute())
 
 
+def test_a_saved_variable_has_only_its_own_dimensions(store, data):
+    file = xr.Dataset({"v": data["hpa"].v, "pr": data["east"].v})
+    store.ingest("both", file, create=True)
+    saved = store["both"].mean("time").save("both_means")
+    assert_same(saved, file.mean("time"))
+    assert_same(saved.pr.sum(), file.pr.mean("time").sum())
+    assert_same(store.cells("both_means").pr, file.pr.mean("time"))
+
+
 def test_a_save_by_the_command_has_its_sources_labels(store, cluster, data, tmp_path):
     (path := tmp_path / "job.yaml").write_text(json.dumps(store["gaussian"].v.mean("time").to_job()))
     cluster.json("run", path, save="by_command")
@@ -145,7 +154,12 @@ def test_labels_with_too_few_digits_are_refused(store, data):
 
 
 def test_xarrays_functions_refuse_labels_that_they_would_mispair(store, data):
-    for function in xr.corr, xr.align, lambda *both: xr.concat(both, "member", join="outer"):
+    for function in (
+        xr.corr,
+        xr.align,
+        lambda *both: xr.concat(both, "member", join="inner"),
+        lambda a, b: xr.merge([a, b.rename("w")], join="inner"),
+    ):
         with pytest.raises(tx.Refused, match="reindex_like"):
             function(store["east"].v, store["west"].v)
     assert xr.concat([store["east"].v, store["west"].v], "lon").sizes["lon"] == 24

@@ -283,6 +283,7 @@ class Submission:
         return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish, self._no_file)
 
     def save(self, name: str, axes: DatasetMetadataProto | None = None) -> None:
+        self._request.text += saves.note_of_lacking(self._query)
         if self._periods:
             self._request.text += period_notes.note(self._request.text, self._request.snapshot, self._periods)
         if (self._request.regions or "regions" not in self.job.get("group", {})) and (regions := self._regions):

@@ -1,4 +1,6 @@
-"""What a saved dataset's job says, and its schema does not: its regions' labels, and the edges of its map."""
+"""What a saved dataset's job says, and its schema does not: its regions' labels, its variables' own dimensions, and
+the edges of its map.
+"""
 
 import json
 import re
@@ -9,10 +11,11 @@ from functools import cached_property, partial
 from typing import Any
 
 from trixel import times
-from trixel.catalog import Catalog, PinnedCoverage
+from trixel.catalog import Catalog, Description, PinnedCoverage
 from trixel.errors import Refused
 from trixel.query import compiler, empty_boxes, empty_periods, written
 from trixel.query.area import MICRO, TURN, Area, Box
+from trixel.query.as_in_xarray import lacking_in
 from trixel.query.expression import substitute
 from trixel.query.frames import TWIN_SUFFIX, Reduction, SavedPeriods, Stored
 from trixel.query.grouping import as_reduction
@@ -21,6 +24,7 @@ from trixel.query.regions import Regions
 from trixel.v1.datasets_pb2 import DescribeRequest
 
 _LABELS = "\n# The regions' labels: "
+_LACKING = "\n# The dimensions that some entries lack: "
 _MAX_JOB_CHARACTERS = 256 * 1024
 # A stage's empty boxes take temporary space, so its margin is the lesser of these.
 _MARGIN, _MARGIN_BOXES = 10 * MICRO, 100
@@ -30,6 +34,30 @@ def with_labels_noted(text: str, regions: Regions) -> str:
     """For a job whose own regions do not stand in its text. A comment makes it no other job."""
     noted = text + _LABELS + json.dumps(regions.labels(), separators=(",", ":"))
     return noted if len(noted.encode()) <= _MAX_JOB_CHARACTERS else text
+
+
+def note_of_lacking(query: Query) -> str:
+    """A saved variable has every dimension of the result, and repeats its values along those that are not its own."""
+    return _LACKING + json.dumps(found) if (found := lacking_in(query)) else ""
+
+
+def lacking(catalog: Catalog, description: Description) -> dict[str, list[str]]:
+    """Those that `note_of_lacking` has named for a dataset, by a job's names."""
+    source = description.source
+    if not (source.may_be_saved and description.levels and len(description.query().entries) > 1):
+        return {}
+    notes = (re.search(f"{_LACKING}(.*)", each.job) for each in catalog.saves(source))
+    return next((json.loads(each[1]) for each in notes if each), {})
+
+
+def as_variables(catalog: Catalog, description: Description) -> Query:
+    """As `labelled`, and each with only its own dimensions."""
+    query, levels = labelled(catalog, description.name, description.query()), description.levels
+    entries = dict(query.entries)
+    for name, dimensions in lacking(catalog, description).items():
+        for each in (levels[each] for each in dimensions if each in levels and name in entries):
+            entries[name] = substitute(entries[name], each.dimension, each.single(each.values[0]))
+    return replace(query, entries=entries)
 
 
 def labelled(catalog: Catalog, name: str, query: Query) -> Query:

@@ -175,6 +175,9 @@ def _labelled(
     description: Description,
     variables: Mapping[str, _Variable],
 ) -> xr.Dataset:
+    for name, dimensions in saves.lacking(catalog, description).items():
+        if name in data:
+            data[name] = data[name].isel(dict.fromkeys(dimensions, 0), missing_dims="ignore")
     for name, each in variables.items():
         data[name].attrs = each.attributes
         coordinates = coordinates | each.levels

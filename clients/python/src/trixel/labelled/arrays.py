@@ -387,7 +387,7 @@ class _Values(_Operators):
         return self._run(lambda x: cast(Path, x._result().download(path)))
 
 
-class _Shaped(_Values):
+class _Shaped(_Values, pairing.Checked):
     __slots__ = ()
 
     def _result(self) -> Lazy[Any]:
@@ -442,11 +442,6 @@ class _Shaped(_Values):
     def __reduce_ex__(self, _: object) -> Any:
         """Without the recipe, which has the store's token."""
         return _shaped, (_bare(self),)
-
-    def _reindex_callback(self, aligner: Any, *arguments: Any, **options: Any) -> Any:
-        """xarray's functions align their operands by this."""
-        pairing.check(aligner.objects, aligner.exclude_dims)
-        return super()._reindex_callback(aligner, *arguments, **options)  # type: ignore[misc]
 
     def __repr__(self) -> str:
         return repr(_bare(self))
@@ -505,6 +500,10 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
     @values.setter
     def values(self, values: Any) -> None:
         self.variable.values = values
+
+    def _to_temp_dataset(self) -> xr.Dataset:
+        """`xr.concat` aligns these."""
+        return cast(xr.Dataset, _as(pairing.CheckedDataset, super()._to_temp_dataset()))
 
     shape = property(lambda self: self._measured().shape)
     size = property(lambda self: self._measured().size)

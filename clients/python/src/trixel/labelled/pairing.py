@@ -36,8 +36,21 @@ def paired(operands: Sequence[Any]) -> list[Any]:
     return found
 
 
-def check(operands: Sequence[Any], excluded: frozenset[Hashable]) -> None:
-    """For operands that xarray is about to align by itself, and that cannot be given other labels any more."""
+class Checked:
+    """xarray's functions call each operand while they align. It is too late then to give it other labels."""
+
+    __slots__ = ()
+
+    def _reindex_callback(self, aligner: Any, *arguments: Any, **options: Any) -> Any:
+        _check(aligner.objects, aligner.exclude_dims)
+        return super()._reindex_callback(aligner, *arguments, **options)  # type: ignore[misc]
+
+
+class CheckedDataset(Checked, xr.Dataset):
+    __slots__ = ()
+
+
+def _check(operands: Sequence[Any], excluded: frozenset[Hashable]) -> None:
     axes: dict[Hashable, xr.Variable] = {}
     for x in operands:
         for name, own in _axes(x).items():

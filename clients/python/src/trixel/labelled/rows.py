@@ -123,7 +123,13 @@ def _picked(array: xr.DataArray, entry: Variable, description: Description) -> x
     levels = all_levels(description.query().entries[str(entry.content)]).values()
     further = [name for name in array.dims if name not in ("time", ROW, "y", "x")]
     places: dict[Any, Any] = {}
-    for name, stored, pick in zip(further, levels, entry.arguments, strict=True):
+    # A saved variable may lack some of its dataset's dimensions.
+    own = [
+        each
+        for each in zip(levels, entry.arguments, strict=True)
+        if len(further) == len(levels) or each[0].dimension in further
+    ]
+    for name, (stored, pick) in zip(further, own, strict=True):
         if isinstance(pick, Number):
             places[name] = stored.values.index(pick.value)  # type: ignore[arg-type]
         elif isinstance(pick, Level) and pick != stored:

@@ -32,7 +32,7 @@ def nodes_in(value: Any) -> list[Node]:
 def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset]:
     """It has no xarray form unless it is a grid with cells, all of which have a position."""
     pinned, description = catalog.pinned_at(name)
-    job = QueryDataset(catalog, saves.labelled(catalog, name, description.query()))
+    job = QueryDataset(catalog, saves.as_variables(pinned, description))
     if not (description.shape.axes or description.shape.is_curvilinear) or not description.message.cells:
         return None, job
     plain = cells.lazy(pinned, name, description)

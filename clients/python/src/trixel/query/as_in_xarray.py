@@ -84,19 +84,9 @@ def finish_of(query: Query, coverage: Coverage) -> Finish:
     query = as_reduction(query)
     if not isinstance(frame := query.frame, Reduction):
         return _of_written(query, coverage)
-    levels, classed = levels_of(query, coverage), all_levels(*(classes.of for classes in frame.classes))
+    levels = levels_of(query, coverage)
     members = {name: list(level.values) for name, level in levels.items() if level != query.levels()[name]}
-    lacking = {
-        name: names
-        for name, entry in named_entries(query).items()
-        if (
-            names := [
-                public_name(each.dimension)
-                for each in query.kept()
-                if each.dimension not in all_levels(entry) | classed
-            ]
-        )
-    }
+    lacking = {name: [*map(public_name, each)] for name, each in lacking_in(query).items()}
     shape = frame.shape
     is_labelled = isinstance(frame.space, Grid) and shape.axes and shape.first_longitude is not None
     first = longitudes.first_label(query.on_cells()[0], coverage) if is_labelled else None
@@ -122,6 +112,18 @@ def _of_written(query: Query, coverage: Coverage) -> Finish:
     is_labelled = shape.axes and shape.first_longitude is not None
     first = longitudes.first_label(Cells(query.frame.stage()), coverage) if is_labelled else None
     return Finish({}, {}, {}, shape.has_time and shape.is_noleap, first)
+
+
+def lacking_in(query: Query) -> dict[str, list[str]]:
+    """The dimensions of its result that some variables do not have, as a surface's has no levels."""
+    if not isinstance(frame := (query := as_reduction(query)).frame, Reduction):
+        return {}
+    classed = all_levels(*(classes.of for classes in frame.classes))
+    return {
+        name: names
+        for name, entry in named_entries(query).items()
+        if (names := [each.dimension for each in query.kept() if each.dimension not in all_levels(entry) | classed])
+    }
 
 
 def grid_of(query: Query) -> Stored | None:
