@@ -135,3 +135,14 @@ def test_means_and_instants_of_one_dataset_each_have_their_own_year(store, data)
 def test_periods_are_a_jobs_own_groups(on_nodes):
     (job,) = on_nodes["days"].v.resample(time="MS").mean().explain()["on_nodes"]
     assert job["group"]["time"] == "month" and "with" not in job
+
+
+def test_xarrays_own_class_may_not_go_by_the_stamps(store, data):
+    x, wanted = store["months"].v, stamped_at_start(data, "months").v
+    hot, wanted = xr.where(x > 8, 1, 0), xr.where(wanted > 8, 1, 0)
+    for way in "x.groupby('time.year').sum()", "x.resample(time='YS').sum()", "x.sel(time='2001').sum()":
+        with pytest.raises(tx.Refused, match=r"tx\.Array"):
+            eval(way, {"x": hot})
+        assert_same_values(eval(way, {"x": tx.Array(hot)}), eval(way, {"x": wanted}))
+    assert_same_values(hot.groupby(x.time.dt.year).sum(), wanted.groupby("time.year").sum())
+    assert [each.sizes["time"] for _, each in x.resample(time="YS")] == [12] * 3

@@ -31,6 +31,7 @@ def data():
     days = grid(1, ["v"], LAT, LON, time=DAYS)
     return {
         "days": days,
+        "levels": grid(4, ["u"], LAT, LON, time=DAYS[:5], lev=[850.0, 500, 200]).assign(v=days.v[:5]),
         "gappy": days.drop_isel(time=[7, 8, 30]),
         "seconds": days.assign(v=days.v.assign_attrs(units="seconds")),
         "late": days.assign_coords(time=DAYS + pd.Timedelta("15min")),
@@ -178,3 +179,12 @@ def test_a_result_can_be_written_by_xarray(store, tmp_path):
     for each in step, step.compute():
         each.to_netcdf(tmp_path / "step.nc")
         xr.testing.assert_equal(xr.load_dataset(tmp_path / "step.nc"), step.compute())
+
+
+@pytest.mark.parametrize("name", ["both.nc", "both.zarr"])
+def test_a_file_gives_no_levels_to_a_variable_without_any(store, data, tmp_path, monkeypatch, name):
+    monkeypatch.setattr("trixel.result.slabs.SLAB_GROUPS", 8)
+    monkeypatch.setattr("trixel.result.zarr_store.SLAB_GROUPS", 8)
+    for formula in "x.max('lat')", "x.max(['time', 'lat', 'lon'])":
+        found = xr.load_dataset(eval(formula, {"x": store["levels"]}).download(tmp_path / name))
+        xr.testing.assert_equal(found[["u", "v"]].reset_coords(drop=True), eval(formula, {"x": data["levels"]}))

@@ -2,12 +2,12 @@
 
 import math
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import zarr
 
+from trixel.result.header import Header
 from trixel.result.slabs import SlabTable
 from trixel.result.zarr_store import ZarrTable
 
@@ -24,7 +24,7 @@ def test_blocks_may_come_in_any_order_and_twice(shape, waiting_bytes, tmp_path):
     sizes = {f"axis{axis}": length for axis, length in enumerate(shape)}
     table = SlabTable(ZarrTable(tmp_path), waiting_bytes)
 
-    table.begin(SimpleNamespace(shape=shape, sizes=sizes, entries={"a": {}, "b": {}}, coordinates={}, attributes={}))
+    table.begin(Header(sizes, {}, {"a": {}, "b": {}}, [], {}))
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda run: table.write(run[0], list(values[:, slice(*run)])), random.permutation(runs).tolist()))
     table.finish()

@@ -19,7 +19,7 @@ from trixel.cells.axes import as_in_file
 from trixel.errors import CoverageWarning, Refused, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler, infinities
-from trixel.query.as_in_xarray import finish_of, grid_of
+from trixel.query.as_in_xarray import finish_of, grid_of, lacking_of
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 from trixel.query.regions import Regions
@@ -99,8 +99,8 @@ class _Result:
         with Assembly(NoTable()) as assembly:
             self._into(assembly)
 
-    def in_file(self, path: str | os.PathLike[str]) -> Path:
-        with result_file(target := Path(path).expanduser()) as assembly:
+    def in_file(self, path: str | os.PathLike[str], query: Query | None) -> Path:
+        with result_file(target := Path(path).expanduser(), lacking_of(query) if query else {}) as assembly:
             report = self._into(assembly)
         warn(report["warnings"])
         return target
@@ -125,8 +125,10 @@ class Job:
         regions: Regions | None = None,
         finish: Finish | None = None,
         no_file: Refused | None = None,
+        query: Query | None = None,
     ) -> None:
         self.id = id
+        self._query = query
         self._no_file = no_file
         self.snapshot = snapshot
         self._federation = federation
@@ -149,7 +151,7 @@ class Job:
         """Streams the result into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
         if self._no_file:
             raise self._no_file
-        return self._result.in_file(path)
+        return self._result.in_file(path, self._query)
 
     def status(self) -> Literal["running", "done", "failed", "cancelled"]:
         """Of a failed job, `report` raises the error. One that waits for nodes to come back is still running."""
@@ -271,7 +273,7 @@ class Submission:
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         self._request.may_record_later = True
-        return _Result(self._federation, self._request, self._regions).in_file(path)
+        return _Result(self._federation, self._request, self._regions).in_file(path, self._query)
 
     def check(self) -> None:
         self._request.may_record_later = True
@@ -280,7 +282,9 @@ class Submission:
     def submit(self) -> Job:
         self._request.detached = True
         confirmed = self._confirm()
-        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish, self._no_file)
+        return Job(
+            self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish, self._no_file, self._query
+        )
 
     def save(self, name: str, axes: DatasetMetadataProto | None = None) -> None:
         if self._periods:

@@ -11,7 +11,6 @@ from contextlib import suppress
 from typing import Any, Never
 
 import numpy as np
-import pandas as pd
 import xarray as xr
 from xarray.groupers import Grouper, Resampler, TimeResampler, UniqueGrouper
 
@@ -57,24 +56,11 @@ def _clocks(x: xr.DataArray | xr.Dataset) -> dict[bool, Clock]:
     return {moves: Clock.joined([each for each in found if bool(each) == moves]) for moves in map(bool, found)}
 
 
-def _moved(stamps: Values, clock: Clock) -> Values:
-    found, is_known = np.array(stamps), np.asarray(pd.notna(stamps))
-    millis = times.millis_of(known := found[is_known])
-    earlier = millis - clock(millis)
-    if found.dtype.kind == "O":
-        # Unlike the nodes' clock, a calendar without leap days has none to pass over.
-        earlier = np.sign(earlier) if len(known) and known[0].calendar == "noleap" else earlier
-        found[is_known] = known - earlier.astype("timedelta64[ms]").astype(datetime.timedelta)
-    else:
-        found[is_known] = known - earlier.astype("timedelta64[ms]")
-    return found
-
-
 def dates(x: Any) -> Any:
     """If its values are end stamps, the times that they count as."""
     if not (isinstance(x, xr.DataArray) and END_STAMPS in x.encoding and x.dtype.kind in "MO"):
         return x
-    moved = xr.Variable(x.dims, _moved(x.values, x.encoding[END_STAMPS]), x.attrs)
+    moved = xr.Variable(x.dims, x.encoding[END_STAMPS].dates(x.values), x.attrs)
     return xr.DataArray(moved, x.coords, name=x.name)
 
 
@@ -219,7 +205,7 @@ def _positions(stamps: Values, clock: Clock, label: slice | str) -> Values:
     def among(labels: Values) -> Values:
         return xr.DataArray(np.arange(len(labels)), {"time": labels}, ["time"]).sel(time=label).values
 
-    moved = _moved(stamps, clock)
+    moved = clock.dates(stamps)
     if isinstance(label, slice):
         is_an_instant = isinstance(label.start, times.DATE_TYPES[1:]) and label.start == label.stop
         return among(stamps) if is_an_instant and len(among(stamps)) else among(moved)

@@ -1,16 +1,19 @@
 """The times that steps count as. A mean or sum that is stamped at its end counts as just before that stamp."""
 
+import datetime
 from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
+import pandas as pd
 
 from trixel.catalog import Description, PinnedCoverage
 from trixel.lazy.graph import Values
 from trixel.query import limits
 from trixel.query.expression import Expression
 from trixel.query.frames import Cells, Reduction, Source, Stored
+from trixel.times import millis_of
 
 # The key of a `Clock` in the encoding of a time coordinate.
 END_STAMPS = "trixel_end_stamps"
@@ -44,6 +47,22 @@ class Clock:
             return labels
         places = self.stamps.searchsorted(labels).clip(max=len(self.stamps) - 1)
         return np.where(self.stamps[places] == labels, self.times[places], labels)
+
+    def dates(self, stamps: Values) -> Values:
+        """Likewise, of numpy's dates or cftime's, some of which may be missing."""
+        found, is_known = np.array(stamps), np.asarray(pd.notna(stamps))
+        millis = millis_of(known := found[is_known])
+        earlier = (millis - self(millis)).astype("timedelta64[ms]")
+        if found.dtype.kind == "O":
+            # Unlike the nodes' clock, a calendar without leap days has none to pass over.
+            earlier = (
+                np.minimum(earlier, np.timedelta64(1, "ms"))
+                if len(known) and known[0].calendar == "noleap"
+                else earlier
+            )
+            earlier = earlier.astype(datetime.timedelta)
+        found[is_known] = known - earlier
+        return found
 
     def __deepcopy__(self, _: object) -> Self:
         return self

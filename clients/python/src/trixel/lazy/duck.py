@@ -12,7 +12,7 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from xarray.core.indexing import ExplicitlyIndexed, IndexCallable
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint, list_chunkmanagers
 
-from trixel.lazy import cellwise, evaluation, functions, graph, moves, plans
+from trixel.lazy import by_stamps, cellwise, evaluation, functions, graph, moves, plans
 from trixel.lazy.graph import Node, Opaque, Values, View
 from trixel.lazy.places import Source
 
@@ -63,6 +63,7 @@ class Deferred(NDArrayOperatorsMixin):
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: Any, **options: Any) -> Any:
         if any(hasattr(each, "dims") for each in operands):
             return NotImplemented
+        by_stamps.check()
         if method == "__call__" and ufunc.nout == 1 and not ufunc.signature and options.keys() <= {"out"}:
             (target,) = options.get("out", [None])
             if target is None or isinstance(target, Deferred):
@@ -83,6 +84,7 @@ class Deferred(NDArrayOperatorsMixin):
         return _at_once(function, arguments, options)
 
     def __getitem__(self, key: Any) -> Deferred:
+        by_stamps.check()
         key, node = key if isinstance(key, tuple) else (key,), self.node
         part = Deferred(moves.indexed(node, _recorded(key)))
         is_stored = isinstance(node, View) and isinstance(node.source, Source) and node.source.fetch
@@ -109,6 +111,7 @@ class Deferred(NDArrayOperatorsMixin):
     def reshape(self, *shape: Any, order: Any = None) -> Any:
         if order is None:
             return np.reshape(self, shape[0] if len(shape) == 1 else shape)
+        by_stamps.check()
         # xarray never gives an order. flox does, as its first step, and goes on to work in place.
         return _computed([self.node], "flox's groups (which tx.Array(x) does not need)")[0].reshape(*shape, order=order)
 

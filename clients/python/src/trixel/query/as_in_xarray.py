@@ -80,23 +80,25 @@ def _labelled_from(result: xr.Dataset, first: int) -> xr.Dataset:
     return result.assign_coords(lon=result.lon.copy(data=(own - turns * TURN) / MICRO)).sortby("lon")
 
 
+def lacking_of(query: Query) -> dict[str, list[str]]:
+    """For each entry that repeats its values along some of the others' dimensions, a job's names for those."""
+    if not isinstance(frame := (query := as_reduction(query)).frame, Reduction):
+        return {}
+    classed = all_levels(*(classes.of for classes in frame.classes))
+    return {
+        name: names
+        for name, entry in named_entries(query).items()
+        if (names := [each.dimension for each in query.kept() if each.dimension not in all_levels(entry) | classed])
+    }
+
+
 def finish_of(query: Query, coverage: Coverage) -> Finish:
     query = as_reduction(query)
     if not isinstance(frame := query.frame, Reduction):
         return _of_written(query, coverage)
-    levels, classed = levels_of(query, coverage), all_levels(*(classes.of for classes in frame.classes))
+    levels = levels_of(query, coverage)
     members = {name: list(level.values) for name, level in levels.items() if level != query.levels()[name]}
-    lacking = {
-        name: names
-        for name, entry in named_entries(query).items()
-        if (
-            names := [
-                public_name(each.dimension)
-                for each in query.kept()
-                if each.dimension not in all_levels(entry) | classed
-            ]
-        )
-    }
+    lacking = {name: list(map(public_name, each)) for name, each in lacking_of(query).items()}
     shape = frame.shape
     is_labelled = isinstance(frame.space, Grid) and shape.axes and shape.first_longitude is not None
     first = longitudes.first_label(query.on_cells()[0], coverage) if is_labelled else None

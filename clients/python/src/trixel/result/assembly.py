@@ -5,9 +5,10 @@ import os
 import tempfile
 import threading
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
 from typing import IO, Protocol
 
 import numpy as np
@@ -59,12 +60,12 @@ class NoTable:
 
 
 class _Checked:
-    def __init__(self, table: Table) -> None:
-        self._table = table
+    def __init__(self, table: Table, lacking: Mapping[str, Collection[str]]) -> None:
+        self._table, self._lacking = table, lacking
 
     def begin(self, header: Header) -> None:
         self._header = header
-        self._table.begin(header)
+        self._table.begin(replace(header, lacking=self._lacking))
 
     def write(self, first_group: int, entries: Sequence[Values]) -> None:
         self._header.check(entries)
@@ -78,9 +79,11 @@ def is_sparse(layout: LayoutProto) -> bool:
 class Assembly(ExitStack):
     """Use it in `with`, which ends its threads and removes what it had to keep on disk."""
 
-    def __init__(self, table: Table, scratch: str | None = None) -> None:
+    def __init__(
+        self, table: Table, scratch: str | None = None, lacking: Mapping[str, Collection[str]] | None = None
+    ) -> None:
         super().__init__()
-        self._table = _Checked(table)
+        self._table = _Checked(table, lacking or {})
         self._scratch = scratch
         self._sparse: _SparseGroups | None = None
         self._writers = ThreadPoolExecutor(_WRITERS, "trixel-writer")

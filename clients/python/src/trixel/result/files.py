@@ -2,7 +2,7 @@
 
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -15,7 +15,7 @@ _ZARR_MARKS = ("zarr.json", ".zgroup")
 
 
 @contextmanager
-def result_file(path: Path) -> Iterator[Assembly]:
+def result_file(path: Path, lacking: Mapping[str, Collection[str]]) -> Iterator[Assembly]:
     """Blocks go to their places in a file beside the target, in any order. CSV is a copy of a NetCDF file."""
     if path.suffix not in (".nc", ".zarr", ".csv"):
         raise bad_argument(f"{path} must end in .nc, .zarr or .csv.")
@@ -26,7 +26,10 @@ def result_file(path: Path) -> Iterator[Assembly]:
     try:
         with tempfile.TemporaryDirectory(prefix=".trixel-", dir=path.parent) as scratch:
             whole = Path(scratch, "result" + path.suffix)
-            with _table_at(whole) as table, Assembly(table, scratch) as assembly:
+            with (
+                _table_at(whole) as table,
+                Assembly(table, scratch, {} if path.suffix == ".csv" else lacking) as assembly,
+            ):
                 yield assembly
             if whole.is_dir() and path.exists():
                 path.rename(Path(scratch, "replaced"))

@@ -1,7 +1,7 @@
 """A result's dimensions, coordinates and attributes. The nodes describe them, as they do for the command's files."""
 
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, Self, TypeAlias
 
@@ -33,6 +33,8 @@ class Header:
     entries: dict[str, dict[str, Any]]
     counts: list[str]
     attributes: dict[str, Any]
+    # The dimensions along which an entry only repeats its values, and which it does not have in a file.
+    lacking: Mapping[str, Collection[str]] = field(default_factory=dict)
 
     @classmethod
     def of(cls, layout: LayoutProto) -> Self:
@@ -54,6 +56,19 @@ class Header:
     @property
     def shape(self) -> tuple[int, ...]:
         return tuple(self.sizes.values())
+
+    def sizes_of(self, entry: str) -> dict[str, int]:
+        return {name: length for name, length in self.sizes.items() if name not in self.lacking.get(entry, ())}
+
+    def own_part(self, entry: str, box: Any, values: Values) -> tuple[Any, Values] | None:
+        """A box of groups, without the dimensions that the entry lacks. None unless it has the first place of those."""
+        axes = [axis for axis, name in enumerate(self.sizes) if name in self.lacking.get(entry, ())]
+        if not axes:
+            return box, values
+        if any(box[axis].start for axis in axes):
+            return None
+        own = tuple(each for axis, each in enumerate(box) if axis not in axes)
+        return own or ..., np.array(values[tuple(0 if axis in axes else slice(None) for axis in range(len(box)))])
 
     def check(self, entries: Iterable[Values]) -> None:
         """Refuses values to which an infinity has mattered."""

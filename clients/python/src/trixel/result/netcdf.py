@@ -3,7 +3,7 @@
 import math
 import mmap
 import secrets
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,7 @@ import numpy as np
 import xarray as xr
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
+from trixel.boxes import parts_of
 from trixel.result.drop_behind import DropBehindFile
 from trixel.result.header import Header, Values
 
@@ -34,7 +35,8 @@ class NetcdfTable:
         with _LIBRARY, netCDF4.Dataset(self._path, "w") as self._file:
             self._write_header(header)
             marks = [self._mark_end(name) for name in header.entries if all(header.shape)]
-        self._starts = _starts_of(self._path, marks, 8 * math.prod(header.shape))
+        sizes = [8 * math.prod(header.sizes_of(name).values()) for name in header.entries]
+        self._starts = _starts_of(self._path, list(zip(marks, sizes, strict=False)))
         self._values = DropBehindFile(self._path)
 
     def _write_header(self, header: Header) -> None:
@@ -47,7 +49,7 @@ class NetcdfTable:
         # Every value will be written, so filling the file first would only double the work.
         self._file.set_fill_off()
         for name, attributes in header.entries.items():
-            self._define(name, np.float64, tuple(header.sizes), attributes, np.nan)
+            self._define(name, np.float64, tuple(header.sizes_of(name)), attributes, np.nan)
 
     def _mark_end(self, name: str) -> bytes:
         """The library does not tell where it puts a variable, so its last value is at first a random one."""
@@ -59,8 +61,19 @@ class NetcdfTable:
 
     def write(self, first_group: int, entries: Sequence[Values]) -> None:
         assert self._values
-        for start, values in zip(self._starts, entries, strict=True):
-            self._values.write(start + 8 * first_group, np.ascontiguousarray(values, np.float64).view(np.uint8).data)
+        for name, start, values in zip(self.header.entries, self._starts, entries, strict=True):
+            for first, run in self._runs(name, first_group, values):
+                self._values.write(start + 8 * first, np.ascontiguousarray(run, np.float64).view(np.uint8).data)
+
+    def _runs(self, name: str, first_group: int, values: Values) -> Iterator[tuple[int, Values]]:
+        if name not in self.header.lacking:
+            yield first_group, values
+            return
+        shape = tuple(self.header.sizes_of(name).values())
+        for box, (part,) in parts_of(self.header.shape, first_group, [values]):
+            if own := self.header.own_part(name, box, part):
+                first = np.ravel_multi_index([each.start for each in own[0]], shape) if shape else 0
+                yield int(first), own[1].ravel()
 
     def read(self, boxes: Iterable[tuple[slice, ...]]) -> Generator[dict[str, Values]]:
         """Once all has been written."""
@@ -87,11 +100,11 @@ class NetcdfTable:
         return variable
 
 
-def _starts_of(path: Path, marks: list[bytes], size: int) -> list[int]:
+def _starts_of(path: Path, marks: list[tuple[bytes, int]]) -> list[int]:
     """Large variables lie in the order of their marks, so a search from the end reads next to nothing of them."""
     starts: list[int] = []
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-        for mark in reversed(marks):
+        for mark, size in reversed(marks):
             at = content.rfind(mark, 0, starts[-1] if starts else len(content))
             starts.append((at if at >= 0 else content.rfind(mark)) + len(mark) - size)
             if starts[-1] <= 0:

@@ -34,21 +34,28 @@ class ZarrTable:
                 name, shape=coordinate.shape, dtype=kind, dimension_names=names, attributes=coordinate.attrs
             )
             array[...] = coordinate.values
-        layout: dict[str, Any] = {
-            "shape": header.shape,
-            "chunks": tuple(box_shape(header.shape, SLAB_GROUPS)),
-            "dimension_names": list(header.sizes),
-            "compressors": ZstdCodec(level=_ZSTD_LEVEL),
-        }
-        self._shape = header.shape
-        self._entries = [
-            group.create_array(name, dtype=np.float64, fill_value=np.nan, attributes=attributes, **layout)
+        sides = dict(zip(header.sizes, box_shape(header.shape, SLAB_GROUPS), strict=True))
+        self._header = header
+        self._entries = {
+            name: group.create_array(
+                name,
+                dtype=np.float64,
+                fill_value=np.nan,
+                attributes=attributes,
+                shape=tuple(header.sizes_of(name).values()),
+                chunks=tuple(sides[each] for each in header.sizes_of(name)),
+                dimension_names=list(header.sizes_of(name)),
+                compressors=ZstdCodec(level=_ZSTD_LEVEL),
+            )
             for name, attributes in header.entries.items()
-        ]
+        }
 
     def write(self, first_group: int, entries: Sequence[Values]) -> None:
-        for box, parts in parts_of(self._shape, first_group, entries):
-            for array, values in zip(self._entries, parts, strict=True):
+        for whole, parts in parts_of(self._header.shape, first_group, entries):
+            for (name, array), part in zip(self._entries.items(), parts, strict=True):
+                if not (own := self._header.own_part(name, whole, part)):
+                    continue
+                box, values = own
                 if values.shape == array.chunks and box is not ...:
                     self._write_chunk(array, box, values)
                 else:
