@@ -19,7 +19,7 @@ from trixel.cells.axes import as_in_file
 from trixel.errors import CoverageWarning, Refused, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler, infinities
-from trixel.query.as_in_xarray import finish_of, grid_of, lacking_of
+from trixel.query.as_in_xarray import finish_of, grid_of, lacking_in
 from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 from trixel.query.regions import Regions
@@ -100,7 +100,7 @@ class _Result:
             self._into(assembly)
 
     def in_file(self, path: str | os.PathLike[str], query: Query | None) -> Path:
-        with result_file(target := Path(path).expanduser(), lacking_of(query) if query else {}) as assembly:
+        with result_file(target := Path(path).expanduser(), lacking_in(query) if query else {}) as assembly:
             report = self._into(assembly)
         warn(report["warnings"])
         return target
@@ -287,6 +287,7 @@ class Submission:
         )
 
     def save(self, name: str, axes: DatasetMetadataProto | None = None) -> None:
+        self._request.text += saves.note_of_lacking(self._query)
         if self._periods:
             self._request.text += period_notes.note(self._request.text, self._request.snapshot, self._periods)
         if (self._request.regions or "regions" not in self.job.get("group", {})) and (regions := self._regions):
