@@ -38,10 +38,14 @@ def as_in_a_file(result):
 def test_results_equal_the_commands_files(cluster, store, tmp_path, grouping):
     lazy = GROUPINGS[grouping](clear_rain(store)).agg(clear_rain="mean", samples="count")
     computed = lazy.compute()
-    (job := tmp_path / "job.json").write_text(computed.attrs["job"])
-    assert json.loads(job.read_text()) == lazy.to_job()
+    (job := tmp_path / "job.json").write_text(json.dumps(lazy.to_job()))
     report = cluster.json("run", job, "-o", tmp_path / "command.nc")
     expected = xr.load_dataset(tmp_path / "command.nc")
+    if grouping == "one_group":
+        # It has a shape, and so xarray's attributes. The rest is of its job.
+        xr.testing.assert_equal(computed, expected)
+        computed = (lazy := store.query(job)).compute()
+    assert json.loads(computed.attrs["job"]) == lazy.to_job()
     submitted = lazy.submit()
 
     for result in (computed, lazy.open(), store.job(submitted.id).result(), store.query(job).compute()):

@@ -37,7 +37,7 @@ def _unlabelled(what: str, remedy: str = "Use compute(), and then to_netcdf or s
 
 
 class OneJob:
-    """It holds at any version at which the graph does. `with_places`, it keeps a picked time and place as dimensions."""
+    """It holds at any version at which the graph does. `with_places`, a picked time or place stays a dimension."""
 
     def __init__(self, plain: Any, *, with_places: bool = False) -> None:
         self._plain = plain

@@ -27,7 +27,7 @@ from trixel.query.frames import MAP, Variable
 def cells_of(x: Any) -> Placed | None:
     """Cells of a rectilinear grid that have every time and place that it has, and no further axis.
 
-    A match needs only positions. So stored cells will do, whatever was worked out from them, and a stage is the last resort.
+    A match needs only positions. So stored cells will do, whatever was worked out from them.
     """
     labels = {name: in_jobs_terms(x, name) for name in GRID if name in x.coords}
 

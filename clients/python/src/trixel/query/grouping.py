@@ -128,8 +128,8 @@ def _check_positions(reduction: Reduction, kept: list[str]) -> None:
 
 def without_position(names: Iterable[str]) -> Refused:
     return bad_job(
-        f"These values have no {' or '.join(sorted(names))}, since it was picked or pooled, and this needs their position."
-        " Keep it, as with a slice, or take this step first."
+        f"These values have no {' or '.join(sorted(names))}, since it was picked or pooled,"
+        " and this needs their position. Keep it, as with a slice, or take this step first."
     )
 
 

@@ -68,7 +68,7 @@ def marked(query: Query) -> Query:
 
 
 def alone(query: Query) -> Query | None:
-    """Only the marks of a query that was `marked`, for a result that does not pass this machine. None if it has none."""
+    """Only the marks of a query that was `marked`, for a result that stays on the nodes. None if it has none."""
     marks = {
         name: replace(each, arguments=(*each.arguments[:2], _ZERO))
         for name, each in query.entries.items()
