@@ -42,4 +42,5 @@ Those functions call each operand while they align, which is too late to change 
 
 ## Cost
 
-A float32 axis gives float32 weights, as in xarray. `cos(lat)` is then a table in the job, and no formula.
+A float32 axis gives float32 weights, as in xarray, and those no longer equal a job's `cos(lat)` bit for bit. That was first thought harmless, since they would become a table.
+But a table has at most 900 values, so the weighted mean of a grid of 6,000 rows was refused. Above 64 values, those that are a field of the place but for float32's rounding are now that field, in float64.

@@ -176,7 +176,21 @@ def test_a_dimension_without_a_coordinate_pairs_by_position(load, data):
     for name in "layers", "members":
         x, file = load(name), data[name].v
         assert_same(x[:, 1:] - x[:, :-1], file[:, 1:] - file[:, :-1])
+        assert_same(x.match_cell(x)[:, 1:] - x[:, :-1], file[:, 1:] - file[:, :-1])
         assert ("z" in x.groupby(tx.degrees(90)).mean().compute().indexes) == ("z" in file.indexes)
+
+
+def test_a_part_of_a_dimension_without_a_coordinate_is_saved(store, data):
+    x, file = (each["layers"].v for each in (store, data))
+    assert_same((x[:, 1:] - x[:, :-1]).mean("time").save("thickness").v, (file[:, 1:] - file[:, :-1]).mean("time"))
+
+
+def test_weights_from_a_long_float32_axis_stay_a_formula(store):
+    file = field((np.arange(1801) / 10 - 90).astype("f4"), np.float32([3.1, 4.1]))
+    store.ingest("fine", file, create=True)
+    found, wanted = (x.weighted(np.cos(np.deg2rad(x.lat))).mean() for x in (store["fine"].v, file.v))
+    assert "cos(radians(lat))" in json.dumps(found.to_job())
+    assert_same(found, wanted)
 
 
 def test_a_dataset_that_did_not_record_its_labels_pairs_rightly_or_is_refused(store, data, monkeypatch):

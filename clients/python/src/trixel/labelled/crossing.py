@@ -146,6 +146,12 @@ def in_jobs_terms(plain: Any, name: str) -> Values | None:
     return own.astype(float) if own.dtype.kind in "iuf" else None
 
 
+def _has_no_index(array: xr.DataArray, dim: str) -> bool:
+    """Whether its dataset has none along a dimension, so that no result of it has either."""
+    levels = (each.placed.query.levels().get(dim) for each in plans.sources_of(*nodes_in(array)) if each.placed)
+    return any(each and each.meaning.index == "none" for each in levels)
+
+
 def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
     """Its loops and classes take the names of xarray's dimensions, and its classes their labels too."""
     frame, names, along = placed.query.frame, {}, {}
@@ -181,7 +187,11 @@ def _under_labels(placed: Placed, array: xr.DataArray) -> Query:
                 classes[name] = Classes(dim, call("if", is_member, of, NULL), "values", tuple(own.tolist()))
         else:
             level = next(each for each in placed.query.kept() if each.dimension == name)
-            names[name], is_same = dim, np.array_equal(level.values, array[dim].values if own is None else own)
+            is_counted = dim not in array.coords and _has_no_index(array, dim)
+            names[name], is_same = (
+                dim,
+                is_counted or np.array_equal(level.values, array[dim].values if own is None else own),
+            )
         if not is_same or (name in classes or name in names) and dim in GRID:
             raise _unlabelled(dim)
     if placed.gaps is not None:

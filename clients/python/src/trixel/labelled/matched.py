@@ -101,7 +101,9 @@ def under_labels(job: Lazy[Any], like: Any, cells: Placed, premises: Sequence[No
             check=partial(_check, tuple(premises)),
         )
         values = Deferred(graph.whole(source))
-        coords: dict[Hashable, Any] = kept | {key: levels[key] for key in numbers}
+        coords: dict[Hashable, Any] = kept | {
+            key: levels[key] for key in numbers if occurring[key].meaning.index != "none"
+        }
         variables[name] = xr.DataArray(
             values.astype(bool) if logic.is_boolean(entry) else values,
             coords,

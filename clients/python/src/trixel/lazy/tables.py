@@ -15,6 +15,7 @@ from trixel.query.expression import NULL, Expression, Number, Text, call, number
 # A job may have 4,000 different steps, and each choice takes up to four.
 _MAX_CHOICES = 900
 _FEW_CHOICES = 12
+_MAX_EXACT_PLACES = 64
 _MANY = 2**14
 
 
@@ -27,6 +28,8 @@ class Field(NamedTuple):
 
     formula: Expression
     values: Values
+    # Whether a file's own labels may differ from it by rounding.
+    is_of_places: bool = False
 
 
 class Dates:
@@ -72,15 +75,17 @@ def place_fields(name: str, microdegrees: Values) -> list[Field]:
     if name == "lat":
         cosine = Field(call("cos", call("radians", Text(name))), np.cos(np.radians(degrees)))
         sine = Field(call("sin", call("radians", Text(name))), np.sin(np.radians(degrees)))
-        return [
+        found = [
             Field(Text(name), degrees),
             whole,
             cosine,
             sine,
             Field(call("sqrt", cosine.formula), cosine.values**0.5),
         ]
-    eastward = Field(call("mod", whole.formula, Number(360 * MICRO)), microdegrees % (360 * MICRO))
-    return [Field(Text(name), degrees), whole, eastward]
+    else:
+        eastward = Field(call("mod", whole.formula, Number(360 * MICRO)), microdegrees % (360 * MICRO))
+        found = [Field(Text(name), degrees), whole, eastward]
+    return [each._replace(is_of_places=True) for each in found]
 
 
 def table(values: Values, fields: Sequence[Sequence[Field]], known: Values | None = None) -> Expression:
@@ -112,7 +117,7 @@ def _table(values: Values, known: Values, fields: Sequence[Sequence[Field]]) -> 
     is_visited = ~np.isnan(fields[axis][0].values)
     if len(axes) == 1:
         used = known.ravel() & is_visited
-        return _of_one_axis(values.ravel()[used], [Field(each.formula, each.values[used]) for each in fields[axis]])
+        return _of_one_axis(values.ravel()[used], [each._replace(values=each.values[used]) for each in fields[axis]])
     if len(axes) == 2 and (parts := _as_sum(values, known, axis)):
         found = [_table(each, ~np.isnan(each), fields) for each in parts]
         return call("+", *(each or Number(0) for each in found))
@@ -146,6 +151,9 @@ def _of_one_axis(values: Values, fields: Sequence[Field]) -> Expression | None:
     if len(np.unique(values)) > 2:
         fitted = (each for fit in (_in_proportion, _in_even_runs) for field in fields if (each := fit(field, values)))
         if found := next(fitted, None):
+            return found
+    if len(np.unique(values)) > _MAX_EXACT_PLACES:
+        if found := next(filter(None, (_but_for_rounding(each, values) for each in fields if each.is_of_places)), None):
             return found
     field, edges, picks = _fewest_runs(values, fields)
     if len(picks) > _FEW_CHOICES and (phases := [phase for each in fields if (phase := _phase(each, values))]):
@@ -214,6 +222,17 @@ def _in_proportion(field: Field, values: Values) -> Expression | None:
                 if is_rounded and (keys != keys.round()).any() and field.formula.steps > 1
                 else _linear(field.formula, scale, offset)
             )
+    return None
+
+
+def _but_for_rounding(field: Field, values: Values) -> Expression | None:
+    """Such as the cosine of float32 latitudes, which is then worked out in float64, as all arithmetic is."""
+    keys = field.values
+    if np.isnan(values).any() or (values == values.round()).all() or not keys.any():
+        return None
+    for scale in 1, keys @ values / (keys @ keys):
+        if abs(keys * scale - values).max() <= 2**-21 * abs(values).max():
+            return _linear(field.formula, scale, 0)
     return None
 
 

@@ -118,7 +118,8 @@ public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
         DatasetMetadata metadata = new DatasetMetadata(Map.of(), names, Optional.empty(), 0)
                 .withDimensionsOf(job.driver().metadata());
         if (!group.get("degrees").isPresent()) {
-            metadata = metadata.withAxesOf(job.gridDataset().orElse(job.driver()).metadata());
+            metadata =
+                    metadata.withAxesOf(job.gridDataset().orElse(job.driver()).metadata());
         }
         return new Stage(name, job, new Dataset(name, schema, ANY_REACH, marks.readerOptions()).with(metadata), grid);
     }

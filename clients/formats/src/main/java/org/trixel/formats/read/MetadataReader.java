@@ -75,7 +75,8 @@ final class MetadataReader {
         if (source.schema().geometry() instanceof RectilinearGrid) {
             List<String> descending = new ArrayList<>();
             for (FileArray array : source.arrays().arrays()) {
-                boolean isLatitude = array.path().equals(source.cells().sources().latitude());
+                boolean isLatitude =
+                        array.path().equals(source.cells().sources().latitude());
                 if (isLatitude || array.path().equals(source.cells().sources().longitude())) {
                     String name = isLatitude ? "lat" : "lon";
                     AxisLabels labels = AxisLabels.of(array);
