@@ -237,7 +237,6 @@ def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) ->
 
 def _by_a_job(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any], operands: Sequence[Any]) -> Any:
     name, driver = recipe.name, arguments[1] if len(arguments) > 1 else options.get("x")
-    plans.catalog_of(*_premises(*operands))
     if is_match := name.startswith("match_"):
         is_by_distance = name in ("match_nearest", "match_radius", "match_trixel")
         partner = _crossed(arguments[0], with_places=is_by_distance, is_partner=True)

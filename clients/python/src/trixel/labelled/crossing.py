@@ -141,8 +141,8 @@ def in_jobs_terms(plain: Any, name: str) -> Values | None:
     for source in plans.sources_of(*nodes_in(plain)):
         if source.placed and (level := source.placed.query.levels().get(name)):
             known = pd.Index(labels_of(level))
-            if known.is_unique and ((places := known.get_indexer(pd.Index(own))) >= 0).all():
-                return np.asarray(np.array(level.values, float)[places])
+            if known.is_unique and ((found := known.get_indexer(pd.Index(own))) >= 0).all():
+                return np.asarray(np.array(level.values, float)[found])
     return own.astype(float) if own.dtype.kind in "iuf" else None
 
 

@@ -1,6 +1,6 @@
 """A job's reductions of pairs, which xarray lacks as methods: `slope`, `cov`, `corr`, and a mean with `weights`."""
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from functools import partial
 from typing import Any
 
@@ -33,7 +33,7 @@ def _mean(values: Any, /, dim: Dimensions = None, *, weights: Any) -> Any:
     return _reduced("mean", values, 1.0 if weights is None else weights, dim)
 
 
-BY_NAME = {"slope": _slope, "corr": _corr, "cov": _cov, "mean": _mean}
+BY_NAME: dict[str, Callable[..., Any]] = {"slope": _slope, "corr": _corr, "cov": _cov, "mean": _mean}
 
 
 def _reduced(function: str, values: Any, other: Any, dim: Dimensions, ddof: float = 1) -> Any:
