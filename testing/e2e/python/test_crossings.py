@@ -207,3 +207,9 @@ def test_operands_without_a_shape_are_of_one_version(store, data, monkeypatch):
 
     monkeypatch.setattr(rows, "fetched", fetched_and_replaced)
     assert abs(boxes - boxes.mean("time")).max() == 0
+
+
+def test_an_everyday_save_has_the_region_that_earlier_ones_have(store):
+    box = store["rain"].v.sel(lat=slice(15, 35), lon=slice(-5, 50))
+    region = box.weighted(np.cos(np.deg2rad(box.lat))).mean(["lat", "lon"]).to_job()["region"]
+    assert region == {"south": 20, "north": 30.000001, "west": -180, "east": 180}

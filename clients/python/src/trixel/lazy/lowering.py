@@ -261,8 +261,11 @@ class _Job:
         may_move = home.may_move and (bool(self._clock) or lowering.keeps_slices)
         self._cells, self._domain = covering(home, self._driver.labels, lead_in, may_move=may_move)
         self._scans = lead_in > 0 or any(isinstance(each, Scanned) and each not in staged for each in steps)
+        self._as_selected = self._cells
         if lowering.keeps_slices:
-            self._cells = as_selected(home, self._cells, self._domain, self._clock, scans=self._scans)
+            self._as_selected = as_selected(home, self._cells, self._domain, self._clock, scans=self._scans)
+            # A reduction's groups do not depend on the ends of its area, and a further save must repeat the first's.
+            self._cells = replace(self._as_selected, area=self._cells.area)
         # For each axis, the driver's dimensions along it, or else its loop.
         self._dimensions: dict[int, list[str]] = {}
         for name, labels in self._driver.labels.items():
@@ -586,14 +589,14 @@ class _Job:
         formulas = [self._formula(each) for each in node.arguments]
         self._check_clock(formulas[0])
         has_tables = any({*self._dimensions.get(axis, ())} & {*MAP} for axis in self._fields)
-        if may_leave_area and has_tables and self._cells.area != Area():
+        if may_leave_area and has_tables and self._as_selected.area != Area():
             raise LackingError(node)
         dropped = {
             name: int(each.item())
             for name, each in driver.labels.items()
             if each.size == 1 and not self._is_single(name, each)
         }
-        cells, ndim = replace(self._cells, dropped=frozenset(dropped.items())), len(node.shape)
+        cells, ndim = replace(self._as_selected, dropped=frozenset(dropped.items())), len(node.shape)
         labels = {name: each for name, each in driver.labels.items() if name not in dropped}
         domain = {name: self._domain[name] for name in labels}
         for axis, loop in self._loops.items():
