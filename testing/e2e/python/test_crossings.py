@@ -213,3 +213,17 @@ def test_an_everyday_save_has_the_region_that_earlier_ones_have(store):
     box = store["rain"].v.sel(lat=slice(15, 35), lon=slice(-5, 50))
     region = box.weighted(np.cos(np.deg2rad(box.lat))).mean(["lat", "lon"]).to_job()["region"]
     assert region == {"south": 20, "north": 30.000001, "west": -180, "east": 180}
+
+
+def test_a_save_under_a_matched_mask_replaces_its_whole_slice(store):
+    x = store["rain"].v.sel(time="2020-01")
+    assert x.where(store["rain"].v.match_cell(x) > 3).round().to_job()["time"] == ["2020-01-01", "2020-02-01"]
+
+
+def test_a_file_that_xarray_writes_has_the_steps_that_have_come(store, data, tmp_path):
+    store.ingest("growing", data["rain"].isel(time=slice(5)), create=True)
+    means, shifted = store["growing"].v.mean("time"), store["growing"].v.shift(time=2)
+    store.ingest("growing", data["rain"].isel(time=slice(5, None)))
+    means.to_netcdf(tmp_path / "v.nc")
+    assert_same(xr.load_dataset(tmp_path / "v.nc").v, data["rain"].v.mean("time"))
+    assert len(shifted.to_numpy()) == len(DAYS)

@@ -58,6 +58,7 @@ _COMPARISONS = "eq ne lt le gt ge".split()
 _UNARY = "neg pos abs invert".split()
 # Only a job has these.
 _OWN = "bits agg regrid slope cov corr".split() + [name for name in dir(Lazy) if name.startswith("match_")]
+_MAX_KEPT_BYTES = 2**22
 _IN_PLACE = "load load_async update close set_close persist pipe".split()
 # What xarray's functions read of their operands.
 _INNARDS = "variable variables xindexes _variable _variables _coords _indexes _to_temp_dataset".split()
@@ -109,9 +110,12 @@ def _kept(x: Any) -> Any:
         return replace(x, array=_kept(x.array))
     if recipe := _recipe(x):
         return recipe
-    if isinstance(x, xr.DataArray | xr.Dataset):
-        return _shaped(_bare(x).copy())
-    return x.copy() if isinstance(x, np.ndarray) else x
+    if not isinstance(x, xr.DataArray | xr.Dataset | np.ndarray):
+        return x
+    plain = _bare(x)
+    if plain.nbytes > _MAX_KEPT_BYTES and (isinstance(plain, np.ndarray) or not sources.nodes_in(plain)):
+        return recipes.FORGOTTEN
+    return _shaped(plain.copy())
 
 
 def _listed(x: Any) -> Any:
@@ -180,13 +184,15 @@ def _step(
     arguments, options = mapped(_listed, [arguments, options])
     recipe = Recipe.of_step(name, take, spell or take, *mapped(_kept, [arguments, options]))
     with one_version():
-        try:
-            return _taken(recipe, arguments, options)
-        except (OutdatedError, KeyError):
-            # A label may have come since the dataset was taken.
-            if (again := recipes.rebuilt(recipe)) is None:
-                raise
-            return again
+        is_a_way_out = name in ("item", "as_numpy") or (name.startswith("to_") and name != "to_dataset")
+        if not (is_a_way_out and recipes.is_outdated(recipe, only_for_steps=True)):
+            try:
+                return _taken(recipe, arguments, options)
+            except (OutdatedError, KeyError):
+                # A label may have come since the dataset was taken.
+                if not recipes.is_outdated(recipe):
+                    raise
+        return recipes.rebuilt(recipe)
 
 
 def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
@@ -340,20 +346,18 @@ class _Values(_Operators):
     def _run(self, way: Callable[[Any], T]) -> T:
         """At the newest version. If the values do not hold there, they are built again."""
 
-        def run(again: Any) -> T:
-            if isinstance(self, Array) and isinstance(again, xr.DataArray) and not isinstance(again, Unshaped):
+        recipe = _recipe(self) or recipes.FORGOTTEN
+        with one_version():
+            if not recipes.is_outdated(recipe, only_for_steps=True):
+                try:
+                    return way(self)
+                except OutdatedError:
+                    if not recipes.is_outdated(recipe):
+                        raise
+            again = recipes.rebuilt(recipe)
+            if type(self) is Array and type(again) is Array:
                 again.attrs = self.attrs
             return way(again if isinstance(again, _Values) else _shaped(again, is_of_labels=True))
-
-        with one_version():
-            if (again := recipes.rebuilt(recipe := _recipe(self), only_for_steps=True)) is not None:
-                return run(again)
-            try:
-                return way(self)
-            except OutdatedError:
-                if (again := recipes.rebuilt(recipe)) is None:
-                    raise
-                return run(again)
 
     def _result(self) -> Lazy[Any]:
         """The job whose own result is these values."""
@@ -494,7 +498,7 @@ class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):
     @property
     def values(self) -> Any:
         if not isinstance(data := self.variable._data, Deferred):
-            return self.variable.values
+            return self._measured().values
 
         def read(x: Any) -> Any:
             if x is not self and not (isinstance(x, Array) and _bare(x).coords.equals(_bare(self).coords)):

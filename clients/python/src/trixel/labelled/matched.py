@@ -80,6 +80,9 @@ def under_labels(job: Lazy[Any], like: Any, cells: Placed, premises: Sequence[No
     places = {name: like[name].variable for name in cells.domain}
     along = {dim for each in places.values() for dim in each.dims}
     kept = {name: each.variable for name, each in like.coords.items() if {*each.dims} <= along}
+    # A save replaces all that lies between the ends of the driver's slices.
+    steps = graph.walk(*nodes_in(like), into=lambda each: isinstance(each, Cellwise))
+    slices = frozenset(each for step in steps if isinstance(step, View) for each in step.slices)
     variables = {}
     for name, entry in query.entries.items():
         own = replace(query, entries={name: entry})
@@ -96,7 +99,7 @@ def under_labels(job: Lazy[Any], like: Any, cells: Placed, premises: Sequence[No
             tuple(sizes.values()),
             np.dtype(float),
             origin.catalog,
-            cells._replace(query=own, labels=compact, gaps=None),
+            cells._replace(query=own, labels=compact, gaps=None, slices=slices),
             origin.name,
             check=partial(_check, tuple(premises)),
         )

@@ -69,6 +69,7 @@ class Recipe:
     job: Any = None
     kinds: Mapping[Any, Kind] | None = None
     picks_steps: bool = False
+    is_whole: bool = True
 
     @classmethod
     def of_origin(cls, origin: Origin, job: Any) -> Recipe:
@@ -84,11 +85,24 @@ class Recipe:
         origins = frozenset(origin for each in inputs for origin in each.origins)
         picks = name in _BY_POSITION and (len(arguments) > 1 or "time" in options)
         picks = picks or any(each.picks_steps for each in inputs)
-        return cls(name, take, spell, tuple(arguments), options, origins, picks_steps=picks)
+        return cls(
+            name,
+            take,
+            spell,
+            tuple(arguments),
+            options,
+            origins,
+            picks_steps=picks,
+            is_whole=all(each.is_whole for each in inputs),
+        )
 
     def giving(self, x: xr.DataArray | xr.Dataset) -> Recipe:
         arrays = x.data_vars.variables if isinstance(x, xr.Dataset) else {None: x.variable}
         return replace(self, kinds={key: Kind(frozenset(each.dims), each.dtype.kind) for key, each in arrays.items()})
+
+
+# It stands for an operand that is too large to keep a copy of.
+FORGOTTEN = Recipe("an array", lambda: None, None, (), {}, frozenset(), is_whole=False)
 
 
 def _inputs(operands: Any) -> list[Recipe]:
@@ -118,16 +132,18 @@ def _replayed(recipe: Recipe, result: Callable[[Recipe, Any, Any], Any], known: 
     return done[recipe]
 
 
-def rebuilt(recipe: Recipe | None, *, only_for_steps: bool = False) -> Any:
-    """The value at the newest version. None if it is of that already, or may rest on a number of steps that was read.
+def is_outdated(recipe: Recipe, *, only_for_steps: bool = False) -> bool:
+    """Whether it can be built at a newer version. It cannot if it may rest on a number of steps that was read.
 
-    `only_for_steps`, it is None too unless steps have come or gone, and none was picked by its position.
+    `only_for_steps`, steps must also have come or gone, and none have been picked by its position.
     """
-    if not recipe or (only_for_steps and recipe.picks_steps):
-        return None
+    if not recipe.is_whole or (only_for_steps and recipe.picks_steps):
+        return False
     outdated = [each for each in recipe.origins if each.changes()[only_for_steps]]
-    if not outdated or any(each.is_measured for each in outdated):
-        return None
+    return bool(outdated) and not any(each.is_measured for each in outdated)
+
+
+def rebuilt(recipe: Recipe) -> Any:
     return _replayed(recipe, lambda step, arguments, options: step.take(*arguments, **options), lambda _: None)
 
 
