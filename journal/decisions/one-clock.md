@@ -27,6 +27,7 @@ Something must say that these labels are end stamps. After `resample(time="MS")`
 | Tell from the graph | It cannot tell `shift(time=-1)` from labels that the user has moved back a month, which is the usual cure. Those would be moved twice. |
 | A mark in the coordinate's `encoding` | Chosen. It lasts through selections and arithmetic, and goes when the labels are made anew. It is put back where xarray takes the labels from another operand. |
 
+The mark follows a `rename`. `convert_calendar` keeps it if the dates stay, and is otherwise refused.
 Which steps move is each variable's own, so two runs in a row keep their periods, and an instant beside a mean does not move.
 A slice of a dataset with both kinds has the steps of either, and each variable that is taken from it has only its own. Groups of both are refused if they differ, as on the nodes.
 

@@ -91,6 +91,7 @@ def test_each_step_meets_its_own_values(on_nodes, data, name, formula):
         "x.mean('lat').sel(time=str(x.time.values[0])[:4]).mean('time')",
         "x.sel(time=slice(x.time[2], x.time[5])).mean('time')",
         "x.idxmax('time').dt.month",
+        "x.pad(time=1)[1:-1].rename(time='date').groupby('date.year').mean()",
     ],
 )
 def test_the_period_wins(on_nodes, data, name, formula):

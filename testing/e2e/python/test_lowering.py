@@ -125,6 +125,11 @@ def test_a_cast_may_overflow(store, data):
     assert_as_xarray("np.isinf((x * 5000).astype('f2')).sum()", store["days"].v, data["days"].v)
 
 
+@pytest.mark.parametrize("formula", ["(x // (x.lat - 10)).max('time')", "x[:0].weighted(x.lat).mean(['time', 'lat'])"])
+def test_nothing_to_divide_by(store, data, formula):
+    assert_as_xarray(formula, store["days"].v, data["days"].v)
+
+
 def test_a_running_spread_with_gaps_is_quick_to_plan(on_nodes, data):
     began = time.thread_time()
     on_nodes["days"].v.rolling(time=31, center=True, min_periods=20).std().mean().explain()

@@ -11,7 +11,9 @@ from contextlib import suppress
 from typing import Any, Never
 
 import numpy as np
+import pandas as pd
 import xarray as xr
+from xarray.computation.rolling import Coarsen
 from xarray.groupers import Grouper, Resampler, TimeResampler, UniqueGrouper
 
 from trixel import times
@@ -19,7 +21,7 @@ from trixel.errors import Refused, bad_job
 from trixel.labelled.selections import sliced
 from trixel.labelled.sources import nodes_in
 from trixel.lazy import plans
-from trixel.lazy.clocks import AS_STAMPED, END_STAMPS, Clock
+from trixel.lazy.clocks import AS_STAMPED, END_STAMPS, Clock, name_in
 from trixel.lazy.graph import Values
 
 Step = Callable[[Sequence[Any], dict[str, Any]], Any]
@@ -27,7 +29,7 @@ Step = Callable[[Sequence[Any], dict[str, Any]], Any]
 # Of a dataset with both means and instants: the steps that only the others had in a slice, by whether these move.
 _SURPLUS = "trixel_surplus"
 _ORDERINGS = {"lt", "le", "gt", "ge", "numpy.less", "numpy.less_equal", "numpy.greater", "numpy.greater_equal"}
-_RELABELLING = set("assign_coords interp interp_like convert_calendar rename swap_dims set_index reindex_like".split())
+_RELABELLING = {"assign_coords", "interp", "interp_like", "reindex_like"}
 _UPSAMPLING = "asfreq ffill pad bfill backfill nearest interpolate".split()
 
 
@@ -37,22 +39,26 @@ def is_marked(x: Any) -> bool:
 
 
 def _labels(x: Any) -> xr.Variable | None:
-    own = x.coords.variables.get("time") if isinstance(x, xr.DataArray | xr.Dataset) else None
+    own = x.coords.variables.get(name_in(x)) if isinstance(x, xr.DataArray | xr.Dataset) else None
     return own if own is not None and END_STAMPS in own.encoding else None
 
 
-def _clock(x: xr.DataArray) -> Clock:
-    """Its variables say which steps move, since it may be of several datasets, or be an instant beside means."""
+def _is_timed(x: xr.DataArray) -> bool:
+    return name_in(x) in x.coords and bool(x[name_in(x)].ndim)
+
+
+def _clock(x: xr.DataArray, *, is_alone: bool = False) -> Clock:
+    """It may be of several datasets. Unless it `is_alone`, it may be an instant that shares its labels with means."""
     if (labels := _labels(x)) is None:
         return AS_STAMPED
     own = [each.clock for each in plans.sources_of(*nodes_in(x)) if each.steps]
-    return Clock.joined(own or [labels.encoding[END_STAMPS]])
+    return Clock.joined([*own, labels.encoding[END_STAMPS]] if is_alone or not own else own)
 
 
 def _clocks(x: xr.DataArray | xr.Dataset) -> dict[bool, Clock]:
     """By whether they move any step."""
-    arrays = [each for each in x.data_vars.values() if "time" in each.dims] if isinstance(x, xr.Dataset) else []
-    found = [_clock(each) for each in arrays or [x if isinstance(x, xr.DataArray) else x["time"]]]
+    arrays = [each for each in x.data_vars.values() if _is_timed(each)] if isinstance(x, xr.Dataset) else []
+    found = list(map(_clock, arrays)) or [_clock(x if isinstance(x, xr.DataArray) else x[name_in(x)], is_alone=True)]
     return {moves: Clock.joined([each for each in found if bool(each) == moves]) for moves in map(bool, found)}
 
 
@@ -66,23 +72,23 @@ def dates(x: Any) -> Any:
 
 def item(x: Any, key: str) -> Any:
     """`x[key]`, with the clock of its own variable."""
-    found = x[key]
+    found, time = x[key], name_in(x)
     if (labels := _labels(x)) is None or _labels(found) is None:
         return found
     if key in x.coords or key not in getattr(x, "data_vars", ()):
         found = _marked(found, clock := _clocks(x).get(True, AS_STAMPED))
-        if key in x.coords or not key.startswith("time."):
-            return found.coords["time"] if key == "time" else found
-        return getattr(dates(found.coords["time"]).dt, key.removeprefix("time.")) if clock else found
+        if key in x.coords or not key.startswith(f"{time}."):
+            return found.coords[time] if key == time else found
+        return getattr(dates(found.coords[time]).dt, key.removeprefix(f"{time}.")) if clock else found
     clock, surplus = _clock(found), labels.encoding.get(_SURPLUS)
-    if surplus and "time" in found.dims:
-        found = found.isel(time=~np.isin(times.millis_of(found["time"]), surplus[bool(clock)]))
+    if surplus and time in found.dims:
+        found = found.isel({time: ~np.isin(times.millis_of(found[time]), surplus[bool(clock)])})
     return _marked(found, clock) if surplus or not clock else found
 
 
-def _marked(x: Any, clock: Clock, **others: Any) -> Any:
+def _marked(x: Any, clock: Clock, time: str | None = None, **others: Any) -> Any:
     x = x.copy(deep=False)
-    labels = x.coords.variables["time"]
+    labels = x.coords.variables[time or name_in(x)]
     kept = {name: each for name, each in labels.encoding.items() if name not in (END_STAMPS, _SURPLUS)}
     labels.encoding = kept | ({END_STAMPS: clock, **others} if clock else {})
     return x
@@ -99,10 +105,10 @@ def taken(name: str, step: Step, arguments: Sequence[Any], options: dict[str, An
         return _selected(step, first, others, options)
     if name in _ORDERINGS:
         return step([dates(each) for each in arguments], options)
-    if _labels(first) is not None and "time" in first.dims and name in ("resample", "groupby", "groupby_bins"):
+    if (labels := _labels(first)) is not None and labels.ndim and name in ("resample", "groupby", "groupby_bins"):
         return _grouped(name, step, first, others, options)
     result = step(arguments, options)
-    if name in ("idxmin", "idxmax") and _labels(first) is not None and "time" not in result.dims:
+    if name in ("idxmin", "idxmax") and labels is not None and name_in(first) not in result.dims:
         for key, each in result.items() if isinstance(result, xr.Dataset) else [(None, result)]:
             if each.dtype.kind in "MO" and (clock := _clock(first if key is None else first[key])):
                 each.encoding[END_STAMPS] = clock
@@ -111,19 +117,28 @@ def taken(name: str, step: Step, arguments: Sequence[Any], options: dict[str, An
 
 def _as_operands_are_marked(name: str, result: Any, operands: Sequence[Any]) -> Any:
     """xarray keeps the encoding of the first operand's labels, and also that of labels which are no stamps any more."""
-    if not (isinstance(result, xr.DataArray | xr.Dataset) and "time" in result.indexes):
+    if not isinstance(result, xr.DataArray | xr.Dataset):
         return result
-    own, first = result.indexes["time"], getattr(operands[0], "_original_obj", operands[0])
+    # Windows have their values as `obj`.
+    operands = [each.obj if isinstance(each, Coarsen) else each for each in operands]
     if name in _RELABELLING:
-        labels = _labels(first)
-        if labels is not None and labels.ndim == 1 and own.equals(labels.to_index()):
-            return result if _labels(result) is not None else _marked(result, labels.encoding[END_STAMPS])
-        # Another's stamps are still its own.
-        is_kept = name == "reindex_like" and labels is not None
-        return _marked(result, labels.encoding[END_STAMPS] if is_kept and labels is not None else AS_STAMPED)
-    for labels in map(_labels, operands) if _labels(result) is None else ():
-        if labels is not None and labels.ndim == 1 and own.isin(labels.to_index()).all():
-            return _marked(result, labels.encoding[END_STAMPS])
+        operands, time = operands[:1], name_in(result)
+        if name == "reindex_like" and (labels := _labels(operands[0])) is not None:
+            return _marked(result, labels.encoding[END_STAMPS], name_in(operands[0]))
+        result = _marked(result, AS_STAMPED) if time in result.coords else result
+    for x in operands if _labels(result) is None else ():
+        if (labels := _labels(x)) is None or (time := name_in(x)) not in result.coords:
+            continue
+        own, stamps = result[time].values.ravel(), labels.values.ravel()
+        if name in _RELABELLING:
+            is_kept = pd.Index(own).equals(pd.Index(stamps))
+        elif name == "convert_calendar":
+            if not (is_kept := bool(np.isin(times.millis_of(own), times.millis_of(stamps)).all())):
+                _refuse_relabelling()
+        else:
+            is_kept = bool(pd.Index(own).dropna().isin(stamps).all())
+        if is_kept:
+            return _marked(result, labels.encoding[END_STAMPS], time)
     return result
 
 
@@ -143,17 +158,17 @@ def _by_holding_period(name: str, step: Step, x: Any, others: Sequence[Any], opt
 
 
 def _selected(step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]) -> Any:
-    settings = {key: each for key, each in options.items() if key == "drop"}
+    settings, time = {key: each for key, each in options.items() if key == "drop"}, name_in(x)
     labels = dict(options.get("indexers") or next(iter(others), None) or {})
     labels |= {key: each for key, each in options.items() if key not in ("drop", "indexers")}
-    label = labels.pop("time", None)
+    label = labels.pop(time, None)
     is_plain = len(others) < 2 and labels.keys().isdisjoint({"method", "tolerance"})
-    if not (is_plain and isinstance(label, slice | str) and "time" in x.indexes and "time" in x.dims):
+    if not (is_plain and isinstance(label, slice | str) and time in x.indexes and time in x.dims):
         return step([x, *others], options)
     if isinstance(label, slice):
         label = slice(_as_end(label.start), _as_end(label.stop), label.step)
     if _labels(x) is None:
-        x = step([x, {"time": label}], settings)
+        x = step([x, {time: label}], settings)
     else:
         x = _in_periods(x, label, drop=bool(settings.get("drop")))
     if "time" in x.dims and (ends := _ends(x, label)):
@@ -181,24 +196,24 @@ def _ends(x: Any, label: slice | str) -> tuple[int | None, int | None] | None:
 
 
 def _in_periods(x: Any, label: slice | str, *, drop: bool) -> Any:
-    stamps, clocks = x["time"].values, _clocks(x)
+    stamps, clocks = x[time := name_in(x)].values, _clocks(x)
     found = {moves: _positions(stamps, clock, label) for moves, clock in clocks.items()}
     if len(found) == 1 or np.array_equal(found[True], found[False]):
-        return x.isel(time=next(iter(found.values())), drop=drop)
+        return x.isel({time: next(iter(found.values()))}, drop=drop)
     if not all(map(np.ndim, found.values())):
         return xr.Dataset(
-            {name: _in_periods(item(x, name), label, drop=True) if "time" in x[name].dims else x[name] for name in x},
+            {name: _in_periods(item(x, name), label, drop=True) if time in x[name].dims else x[name] for name in x},
             attrs=x.attrs,
         )
     # Means and instants have different steps in it, so each is missing at the others'.
-    x = x.isel(time=(positions := np.union1d(found[True], found[False])))
-    is_own = {moves: xr.Variable("time", np.isin(positions, each)) for moves, each in found.items()}
-    x = x.assign({name: each.where(is_own[bool(_clock(each))]) for name, each in x.items() if "time" in each.dims})
-    earlier = x["time"].encoding.get(_SURPLUS, {True: [], False: []})
+    x = x.isel({time: (positions := np.union1d(found[True], found[False]))})
+    is_own = {moves: xr.Variable([time], np.isin(positions, each)) for moves, each in found.items()}
+    x = x.assign({name: each.where(is_own[bool(_clock(each))]) for name, each in x.items() if time in each.dims})
+    earlier = x[time].encoding.get(_SURPLUS, {True: [], False: []})
     surplus = {
-        moves: np.append(earlier[moves], times.millis_of(x["time"])[~each.values]) for moves, each in is_own.items()
+        moves: np.append(earlier[moves], times.millis_of(x[time])[~each.values]) for moves, each in is_own.items()
     }
-    return _marked(x, clocks[True], **{_SURPLUS: surplus})
+    return _marked(x, clocks[True], time, **{_SURPLUS: surplus})
 
 
 def _positions(stamps: Values, clock: Clock, label: slice | str) -> Values:
@@ -251,17 +266,17 @@ def _keys(grouping: Any) -> Any:
 def _grouped_by(name: str, step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]) -> Any:
     if _labels(x) is None:
         return step([x, *others], options)
-    moved = dates(x["time"])
+    moved = dates(x[time := name_in(x)])
 
     def is_field(key: Any) -> bool:
-        return isinstance(key, str) and key.startswith("time.") and key not in x.coords
+        return isinstance(key, str) and key.startswith(f"{time}.") and key not in x.coords
 
     def field(key: str) -> xr.DataArray:
-        found: xr.DataArray = getattr(moved.dt, key.removeprefix("time."))
+        found: xr.DataArray = getattr(moved.dt, key.removeprefix(f"{time}."))
         return found
 
     def by_periods(key: Hashable, grouper: Any) -> Any:
-        if key != "time" or not isinstance(grouper, Grouper) or isinstance(grouper, UniqueGrouper):
+        if key != time or not isinstance(grouper, Grouper) or isinstance(grouper, UniqueGrouper):
             return grouper
         own: Any = copy.copy(grouper)
         own.factorize = lambda group: grouper.factorize(group.copy(data=moved.values))
@@ -269,14 +284,14 @@ def _grouped_by(name: str, step: Step, x: Any, others: Sequence[Any], options: d
 
     if name == "resample":
         settings = {key: options[key] for key in options.keys() & {"closed", "label", "origin", "offset"}}
-        rest = {key: each for key, each in options.items() if key not in (*settings, "indexer", "time")}
-        given = {**(options.get("indexer") or next(iter(others), None) or {}), **options}.get("time")
+        rest = {key: each for key, each in options.items() if key not in (*settings, "indexer", time)}
+        given = {**(options.get("indexer") or next(iter(others), None) or {}), **options}.get(time)
         if given is None:
             return step([x, *others], options)
         resampler = given if isinstance(given, Resampler) else TimeResampler(given, **settings)
-        groups = step([x], rest | {"time": by_periods("time", resampler)})
+        groups = step([x], rest | {time: by_periods(time, resampler)})
         for each in _UPSAMPLING:
-            setattr(groups, each, _refuse_upsampling)
+            setattr(groups, each, _refuse_relabelling)
         return groups
     group, *others = others or [options.get("group")]
     options = {key: each for key, each in options.items() if key != "group"}
@@ -291,13 +306,13 @@ def _grouped_by(name: str, step: Step, x: Any, others: Sequence[Any], options: d
         )
     elif is_field(group):
         group = field(group)
-    elif name == "groupby_bins" and isinstance(group, str) and group == "time":
+    elif name == "groupby_bins" and isinstance(group, str) and group == time:
         group = moved
     return step([x, group or None if isinstance(group, dict) else group, *others], options)
 
 
-def _refuse_upsampling(*_: Any, **__: Any) -> Never:
+def _refuse_relabelling(*_: Any, **__: Any) -> Never:
     raise bad_job(
-        "These means are stamped at their end, so filling from their stamps would put each in the next period."
+        "These means are stamped at their end, so this would put each in the next period."
         " Label them by their own periods first, as with resample(time='MS').mean()."
     )

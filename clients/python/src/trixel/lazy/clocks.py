@@ -7,6 +7,7 @@ from typing import Self
 
 import numpy as np
 import pandas as pd
+import xarray as xr
 
 from trixel.catalog import Description, PinnedCoverage
 from trixel.lazy.graph import Values
@@ -69,6 +70,12 @@ class Clock:
 
 
 AS_STAMPED = Clock(np.zeros(0, np.int64), np.zeros(0, np.int64))
+
+
+def name_in(x: xr.DataArray | xr.Dataset) -> str:
+    """That of its coordinate of end stamps, which the user may have renamed."""
+    marked = [str(name) for name, each in x.coords.variables.items() if END_STAMPS in each.encoding]
+    return marked[0] if marked and "time" not in marked and "time" not in x.indexes else "time"
 
 
 def of_job(source: Source, formulas: Collection[Expression], coverage: PinnedCoverage) -> Clock:

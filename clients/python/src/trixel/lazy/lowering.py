@@ -233,6 +233,8 @@ class _Job:
         self._shares_visits = shares_visits
         self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
+        if not argument.size:
+            raise LackingError(node)
         staged = rewrites.too_large(node.inputs) | staged
 
         def is_written_out(step: Node) -> bool:
@@ -248,7 +250,7 @@ class _Job:
         # A view that is nowhere used, such as a shift past the whole axis, has no cells.
         self._views = {view: each for view, each in views.items() if all(len(used(x)) for x in each.labels.values())}
         self._gaps = {view: (each.gaps, each.fill) for view, each in views.items() if each.gaps is not None}
-        if not self._views or not argument.size:
+        if not self._views:
             raise LackingError(node)
         self._driver = self._best_driver()
         home = self._driver.placed

@@ -73,7 +73,7 @@ def divided(x: Expression, y: Expression) -> tuple[Expression, Expression]:
     is_over = (
         call("<" if y.value > 0 else ">", rest, _ZERO)
         if isinstance(y, Number)
-        else call("<", call("*", rest, y), _ZERO)
+        else call(HOLDS, call("<", call("*", rest, y), _ZERO))
     )
     return call("-", quotient, is_over), call("+", rest, call("*", is_over, y))
 
