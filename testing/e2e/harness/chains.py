@@ -107,8 +107,9 @@ def _of_cells(x, random):
     steps += ["x * 2 + 1", f"x.clip(2, {limit + 2})", f"(x + {ODD}).round()", "x.assign_attrs(units='mm')"]
     steps += [f"(x > {limit}) + (x < 3.0137)", f"lazy(xr.where(x > {limit}, x, 0))"] * isinstance(x, xr.DataArray)
     steps += ["x.v", "x.pr", "x.v - x.pr", "x.pr.where(x.v > 5.0137)", "x.assign(w=x.v * 2)"] * 2 * ("pr" in _names(x))
-    steps += ["x * np.cos(np.deg2rad(x.lat.astype(float)))", "x.where(x.lat > 15)"] * ("lat" in x.coords)
-    steps += ["x.where(x.lon < 185)"] * ("lon" in x.coords)
+    # A match's own `lat` is its partner's.
+    steps += ["x * np.cos(np.deg2rad(x['lat'].astype(float)))", "x.where(x['lat'] > 15)"] * ("lat" in x.coords)
+    steps += ["x.where(x['lon'] < 185)"] * ("lon" in x.coords)
     steps += ["x.where(on(zone, x) > 5)", "x - on(zone, x)", "on(zone, x)"] * ({"lat", "lon"} <= {*x.coords})
     steps += ["x * x.time.dt.days_in_month", "x.where(x.time.dt.month > 2)"] * ("time" in x.dims)
     return steps
@@ -137,7 +138,7 @@ def _in_time(x, reduce, random):
 
 def _along(x, dim, reduce, random):
     steps = [
-        f"x.shift({dim}={random.choice([1, -1, 2])})",
+        f"(1.0 * x).shift({dim}={random.choice([1, -1, 2])})",
         f"x.diff('{dim}')",
         f"x.cumsum('{dim}')",
         f"x.rolling({dim}={random.choice([2, 3])}, min_periods={random.choice([None, 1])}).{reduce('')}",
@@ -145,7 +146,7 @@ def _along(x, dim, reduce, random):
         f"x - x.{reduce(f'{dim!r},')}",
         f"x - x.isel({dim}=0, drop=True)",
     ]
-    return steps + ["x.weighted(np.cos(np.deg2rad(x.lat.astype(float)))).mean(['lat', 'lon'])"] * (
+    return steps + ["x.weighted(np.cos(np.deg2rad(x['lat'].astype(float)))).mean(['lat', 'lon'])"] * (
         {"lat", "lon"} <= {*x.dims}
     )
 

@@ -227,3 +227,9 @@ def test_a_file_that_xarray_writes_has_the_steps_that_have_come(store, data, tmp
     means.to_netcdf(tmp_path / "v.nc")
     assert_same(xr.load_dataset(tmp_path / "v.nc").v, data["rain"].v.mean("time"))
     assert len(shifted.to_numpy()) == len(DAYS)
+
+
+def test_a_map_is_matched_to_periods_with_any_labels(store, data):
+    found, wanted = (each["year"].v.sel(lat=[10, 20]).resample(time="ME").mean() for each in (store, data))
+    peaks = store["rain"].v.max("time").match_cell(found)
+    assert_same((found - peaks).compute(), wanted - data["rain"].v.max("time"))

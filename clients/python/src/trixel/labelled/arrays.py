@@ -246,7 +246,7 @@ def _by_a_job(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any],
     if is_match := name.startswith("match_"):
         is_by_distance = name in ("match_nearest", "match_radius", "match_trixel")
         partner = _crossed(arguments[0], with_places=is_by_distance, is_partner=True)
-    if is_match and isinstance(driver, _Shaped) and (cells := matched.cells_of(_bare(driver))):
+    if is_match and isinstance(driver, _Shaped) and (cells := matched.cells_for(_bare(driver), partner)):
         on = QueryArray(matched.catalog_of(driver), cells.query.on_cells()[1])
         job = recipe.take(partner, on, *arguments[2:], **{key: each for key, each in options.items() if key != "x"})
         premises = _premises(driver, *arguments[: not rows.is_of_stored_cells(partner)])

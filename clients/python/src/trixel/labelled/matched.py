@@ -53,6 +53,11 @@ def cells_of(x: Any) -> Placed | None:
     return None
 
 
+def cells_for(x: Any, partner: Lazy[Any]) -> Placed | None:
+    """A partner without time needs none, such as that of periods which are labelled by their ends."""
+    return cells_of(x) or (None if partner._query.shape.has_time else cells_of(x.drop_vars("time", errors="ignore")))
+
+
 def _map_of(source: Source) -> Node:
     assert source.placed
     kept = {axis for name in MAP for axis in graph.varying(source.placed.labels.get(name, np.zeros(())))}
@@ -79,10 +84,11 @@ def under_labels(job: Lazy[Any], like: Any, cells: Placed, premises: Sequence[No
     occurring = as_in_xarray.levels_of(query, job._coverage())
     places = {name: like[name].variable for name in cells.domain}
     along = {dim for each in places.values() for dim in each.dims}
+    steps = {"time": like["time"].variable} if "time" in like.indexes and "time" not in along else {}
     kept = {name: each.variable for name, each in like.coords.items() if {*each.dims} <= along}
     # A save replaces all that lies between the ends of the driver's slices.
-    steps = graph.walk(*nodes_in(like), into=lambda each: isinstance(each, Cellwise))
-    slices = frozenset(each for step in steps if isinstance(step, View) for each in step.slices)
+    read = graph.walk(*nodes_in(like), into=lambda each: isinstance(each, Cellwise))
+    slices = frozenset(each for step in read if isinstance(step, View) for each in step.slices)
     variables = {}
     for name, entry in query.entries.items():
         own = replace(query, entries={name: entry})
@@ -114,7 +120,8 @@ def under_labels(job: Lazy[Any], like: Any, cells: Placed, premises: Sequence[No
             name,
             QueryArray(job._catalog, own).attrs,
         )
-    return next(iter(variables.values())) if isinstance(job, QueryArray) else xr.Dataset(variables)
+    found = next(iter(variables.values())) if isinstance(job, QueryArray) else xr.Dataset(variables)
+    return found.expand_dims(time=like.sizes["time"]).assign_coords(steps) if steps else found
 
 
 def _check(premises: Sequence[Node], catalog: Catalog) -> None:
