@@ -158,8 +158,9 @@ def test_what_the_first_data_left_unsaid_is_asked_for(store):
     with pytest.raises(tx.Refused, match="start again"):
         store.ingest("totals", totals, create=True, totals={"pr": "running"})
     store.ingest("totals", totals, create=True, totals={"pr": "running"}, restart="never")
-    with pytest.raises(tx.Refused, match="running totals"):
-        store["totals"].pr.sum().compute()
+    for total in store["totals"].pr.sum(), store["totals"].pr.max("lat").sum():
+        with pytest.raises(tx.Refused, match="running totals"):
+            total.compute()
 
 
 def test_a_curvilinear_result_has_the_grids_own_positions(cluster, store, tmp_path):

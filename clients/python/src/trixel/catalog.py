@@ -155,6 +155,12 @@ class Description:
             found["gaps"] = [(times.iso(gap.after, calendar), times.iso(gap.before, calendar)) for gap in coverage.gaps]
         return attributes_of(self.message.dataset.metadata.attributes) | found | {"cells": self.message.cells}
 
+    def may_overlap(self, name: str) -> bool:
+        """Whether it holds running totals or sums. Only the nodes know whether the bounds of the latter overlap."""
+        own = self._variables[name]
+        is_a_sum = own.time_method.endswith("sum") or own.time_period.startswith("overlapping")
+        return is_a_sum or own.time_method == "running total"
+
     def variable_attributes(self, name: str) -> dict[str, Any]:
         units = self._variables[name].units
         described = {each.name: each.attributes for each in self.message.dataset.metadata.variables}

@@ -65,6 +65,7 @@ def stored(catalog: Catalog, name: str) -> tuple[xr.Dataset | None, QueryDataset
             views.described(own.attrs),
             opened.steps if description.shape.has_time else None,
             Clock.of(description, [key]),
+            description.may_overlap(key),
         )
         variables[key] = xr.Variable(own.dims, Deferred(graph.whole(source)), own.attrs)
     plain = xr.Dataset(

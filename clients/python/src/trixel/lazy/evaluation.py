@@ -23,6 +23,9 @@ from trixel.query.expression import walk
 from trixel.query.frames import CYCLES, Join, Reduction, Variable, public_name
 from trixel.query.model import Query
 
+# The nodes say so of running totals and overlapping sums. Adding those up here would be no better.
+_OF_TOTALS = "counts the same amount many times"
+
 
 @dataclass
 class Run:
@@ -60,7 +63,7 @@ def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
                     known |= _results(plan.catalog, query, {each: plan.jobs[each] for each in nodes}, current)
             break
         except Refused as error:
-            if error.code not in ("BAD_JOB", "LIMIT_EXCEEDED"):
+            if error.code not in ("BAD_JOB", "LIMIT_EXCEEDED") or _OF_TOTALS in error.message:
                 raise
             refused, cause = refused | {*nodes}, f" Its job was refused: {error.message}"
     for fetch in plan.fetches():

@@ -72,6 +72,8 @@ class Source(Node):
     description: str = ""
     steps: Callable[[Catalog], Values] | None = None
     clock: Clock = AS_STAMPED
+    # Whether its steps may hold the same amounts, which the nodes refuse to add up.
+    may_overlap: bool = False
 
 
 def reads_cells(node: Node) -> bool:

@@ -217,6 +217,9 @@ class Plan:
 
 def _is_worth_a_job(node: Node) -> bool:
     """Whether it reads stored cells, or reduced ones that are both many and more than its own."""
+    if isinstance(node, Reduced) and node.function in ("sum", "mean"):
+        if any(each.may_overlap for each in sources_of(node)):
+            return True
     steps = graph.walk(*node.inputs, into=lambda each: isinstance(each, Cellwise | Scanned | View | Windowed))
     read = [each for each in steps if isinstance(each, Source | Reduced)]
     return any(isinstance(each, Source) for each in read) or sum(each.size for each in read) > max(_FEW, 3 * node.size)
