@@ -7,7 +7,7 @@ import xarray as xr
 
 import trixel as tx
 from harness.notebook_data import BASINS, grid, swath
-from trixel.labelled import rows
+from trixel.jobs import Submission
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::trixel.CoverageWarning")
 
@@ -80,7 +80,7 @@ def test_groups_that_keep_their_steps_are_refused_with_the_remedy(store):
         store["rain"].v.resample(time="MS").mean(["lat", "lon"]).save("series")
 
 
-@pytest.mark.parametrize("formula", ["x.sel(time=x.time.dt.day > 0).sum('time')", "x.integrate('time', 'D')"])
+@pytest.mark.parametrize("formula", ["x.sel(time=x.time.dt.day % 3 > 0).sum('time')", "x.integrate('time', 'D')"])
 def test_a_file_and_a_save_are_of_the_newest_version(store, data, tmp_path, formula):
     name, plain = f"late_{len(formula)}", data["rain"].fillna(1)
     store.ingest(name, plain.drop_isel(time=[4, 5]), create=True)
@@ -198,14 +198,14 @@ def test_a_written_job_has_the_labels_of_all_that_comes_of_it(store, data):
 
 def test_operands_without_a_shape_are_of_one_version(store, data, monkeypatch):
     store.ingest("changing", xr.ones_like(data["rain"]), create=True)
-    boxes, fetched = store["changing"].v.groupby(tx.degrees(20)).mean(), rows.fetched
+    boxes, fetched = store["changing"].v.groupby(tx.degrees(20)).mean(), Submission.compute
 
-    def fetched_and_replaced(*arguments):
-        found = fetched(*arguments)
+    def fetched_and_replaced(*arguments, **options):
+        found = fetched(*arguments, **options)
         store.ingest("changing", xr.ones_like(data["rain"]) * 2)
         return found
 
-    monkeypatch.setattr(rows, "fetched", fetched_and_replaced)
+    monkeypatch.setattr(Submission, "compute", fetched_and_replaced)
     assert abs(boxes - boxes.mean("time")).max() == 0
 
 
