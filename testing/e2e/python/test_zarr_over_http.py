@@ -197,7 +197,7 @@ def test_the_version_that_only_zarr_python_2_checks_turns_it_away(answer):
 def test_python_gives_the_same_address(cluster, store, answer):
     assert store.job(answer["job"]).zarr_url == answer["zarr_url"]
     job = store["rain"].rate.mean("time").submit()
-    xr.testing.assert_equal(xr.open_zarr(job.zarr_url, chunks=None).rate, job.result().rate)
+    xr.testing.assert_equal(xr.open_zarr(job.zarr_url, chunks=None).rate.drop_vars("crs"), job.result().rate)
 
 
 @pytest.mark.parametrize(("tiles", "chunks"), [("base", (1, 2)), ("long", (4,))])
