@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 
+import trixel as tx
 from harness.chains import assert_same
 from harness.notebook_data import grid, swath
 
@@ -114,3 +115,17 @@ def test_values_in_memory_pickle_without_the_token(store, cluster):
     for x in obs.v.mean("time").load(), obs.mean("time").load(), obs.v.lat, obs.time.dt.month:
         assert cluster.env()["TRIXEL_TOKEN"].encode() not in (pickled := pickle.dumps(x))
         xr.testing.assert_equal(pickle.loads(pickled), x.compute())
+
+
+def test_a_change_in_place_reaches_a_swaths_dataset(store, data):
+    track = store["track"]
+    for each in track.data_vars.values():
+        each -= 100
+    wind = track.wind
+    wind *= 2
+    assert track["wind"].max().compute() == 2 * (data["track"].wind.max() - 100)
+
+
+def test_a_condition_on_boxes_picks_steps(store):
+    boxes = store["obs"].v.groupby(tx.degrees(90), time="MS").mean()
+    assert boxes[boxes.time.dt.month > 3].time.dt.month.values.tolist() == [4, 5, 6]

@@ -555,12 +555,14 @@ class Unshaped(_Values):
     They have a job's spellings. For any other of xarray's, they are computed or fetched first.
     """
 
-    __slots__ = ("_job", "_premises", "_recipe")
+    __slots__ = ("_job", "_owner", "_premises", "_recipe")
 
     def __init__(self, job: Lazy[Any], recipe: Recipe | None = None, premises: tuple[Node, ...] = ()) -> None:
         self._job: Any = job
         self._recipe = replace(recipe, job=job) if recipe else Recipe.of_job(job, _of_job)
         self._premises = premises
+        # The dataset whose variable it is, which a change in place must reach.
+        self._owner: tuple[Any, str] | None = None
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -589,7 +591,15 @@ class Unshaped(_Values):
         if type(result) is not type(self):
             return result
         self._job, self._recipe, self._premises = result._job, result._recipe, result._premises
+        if self._owner:
+            whole, name = self._owner
+            whole._become(whole.assign(**{name: result}))
         return self
+
+    def _variable_of(self, name: str) -> Any:
+        if type(found := self._part(operator.itemgetter(name))) is UnshapedArray:
+            found._owner = self, name
+        return found
 
     def compute(self, *, max_bytes: int = MAX_BYTES) -> Any:
         """Gives a plain xarray object, unless it would pass `max_bytes`. Interrupting this cancels the job."""
@@ -616,14 +626,14 @@ class Unshaped(_Values):
         if name == "dt":
             return _TimeFields(self, self._job.dt)
         if name == "data_vars":
-            return {key: self._part(operator.itemgetter(key)) for key in self._job.data_vars}
+            return {key: self._variable_of(key) for key in self._job.data_vars}
         is_own = hasattr(type(self._job), name) or (kind is xr.Dataset and name in self._job)
         known = inspect.getattr_static(type(self._job) if is_own else kind, name, None)
         if inspect.isfunction(known):
             return partial(_method(name), self)
         if name == "values" or (known is not None and not is_own):
             return getattr(self._fetched(name), name)
-        return self._part(operator.attrgetter(name))
+        return self._variable_of(name) if is_own and known is None else self._part(operator.attrgetter(name))
 
     def __array__(self, *_: object, **__: object) -> Never:
         raise _without_shape(TypeError)
@@ -686,7 +696,7 @@ class UnshapedDataset(Unshaped):
     __slots__ = ()
 
     def __getitem__(self, key: Any) -> Any:
-        return self._part(operator.itemgetter(key))
+        return self._variable_of(key) if isinstance(key, str) else self._part(operator.itemgetter(key))
 
     def __iter__(self) -> Iterator[Hashable]:
         yield from self._job

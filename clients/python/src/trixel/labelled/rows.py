@@ -48,7 +48,9 @@ def _copies_cells(job: Lazy[Any]) -> bool:
 def fetched(job: Lazy[Any], lacking: str | None, max_bytes: int) -> xr.DataArray | xr.Dataset:
     """Unless the nodes are `lacking` an operation, the cells are themselves the answer."""
     if not (is_of_stored_cells(job) or (lacking and isinstance(job._query.frame, Cells) and _copies_cells(job))):
-        return cast(xr.DataArray | xr.Dataset, job.compute(max_bytes=max_bytes))  # type: ignore[attr-defined]
+        found: xr.DataArray | xr.Dataset = job.compute(max_bytes=max_bytes)  # type: ignore[attr-defined]
+        is_test = isinstance(job, QueryArray) and logic.is_boolean(job._query.entries[job.name])
+        return found.astype(bool) if lacking and is_test and found.notnull().all() else found
     limit = job._catalog.max_cell_bytes if lacking else max_bytes
     try:
         if not is_of_stored_cells(job):

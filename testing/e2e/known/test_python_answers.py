@@ -1,0 +1,36 @@
+"""Expressions with one clear answer that the Python client refuses, or gets wrong."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import trixel as tx
+from harness.known import known_bug, promise
+from harness.notebook_data import grid
+
+DAYS = pd.date_range("2020-01-01", periods=6)
+
+# Each formula gives a number, which should be the one beside it.
+CASES = [
+    pytest.param("ones.match_cell(curved.isel(time=[1, 3])).count()", 24, marks=known_bug("B1269"), id="B1269"),
+]
+
+
+@pytest.mark.parametrize(("formula", "wanted"), CASES)
+def test_an_expression_has_its_answer(federation, formula, wanted):
+    y, x = np.mgrid[:4, :3]
+    places = {"time": DAYS, "lat": (("y", "x"), 10.0 + y + 0.1 * x), "lon": (("y", "x"), x + 0.2 * y)}
+    data = {
+        "ones": xr.ones_like(grid(1, ["v"], [0, 10, 20], [-10, 0, 10], time=DAYS)),
+        "curved": xr.Dataset({"v": (("time", "y", "x"), np.ones((6, 4, 3)))}, places),
+    }
+    env = federation(1, 1).cluster.env()
+    with tx.connect(env["TRIXEL_URL"], env["TRIXEL_TOKEN"]) as store:
+        for name, each in data.items():
+            store.ingest(name, each, create=True)
+        try:
+            found = float(eval(formula, {"np": np, "xr": xr, "tx": tx} | {name: store[name].v for name in data}))
+        except tx.Refused as refusal:
+            found = refusal
+    promise(found == wanted, found)
