@@ -38,7 +38,7 @@ def as_in_a_file(result):
 def test_results_equal_the_commands_files(cluster, store, tmp_path, grouping):
     lazy = GROUPINGS[grouping](clear_rain(store)).agg(clear_rain="mean", samples="count")
     computed = lazy.compute()
-    (job := tmp_path / "job.json").write_text(json.dumps(lazy.to_job()))
+    (job := tmp_path / "job.json").write_text(json.dumps(lazy.to_job(), ensure_ascii=False))
     report = cluster.json("run", job, "-o", tmp_path / "command.nc")
     expected = xr.load_dataset(tmp_path / "command.nc")
     if grouping == "one_group":

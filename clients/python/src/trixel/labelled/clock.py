@@ -163,6 +163,12 @@ def _selected(step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]
     labels |= {key: each for key, each in options.items() if key not in ("drop", "indexers")}
     label = labels.pop(time, None)
     is_plain = len(others) < 2 and labels.keys().isdisjoint({"method", "tolerance"})
+    if is_plain and isinstance(label, slice | str) and (own := _labels(x)) is not None and not own.ndim:
+        # A step that was picked has no index, so xarray would make one of its stamp.
+        with suppress(KeyError):
+            if np.size(_positions(own.values[None], _clock(x[time], is_alone=True), label)):
+                return step([x, labels], settings) if labels else x
+        raise bad_job(f"No time is selected: the step that was picked counts in another period than {label!r}.")
     if not (is_plain and isinstance(label, slice | str) and time in x.indexes and time in x.dims):
         return step([x, *others], options)
     if isinstance(label, slice):
