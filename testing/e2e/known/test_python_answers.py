@@ -14,6 +14,19 @@ DAYS = pd.date_range("2020-01-01", periods=6)
 # Each formula gives a number, which should be the one beside it.
 CASES = [
     pytest.param("ones.match_cell(curved.isel(time=[1, 3])).count()", 24, marks=known_bug("B1269"), id="B1269"),
+    pytest.param(
+        "store.query((ones * ones.lat).roll(lat=1).mean('time').rename('v').to_job()).v.sel(lat=0).mean()",
+        20,
+        marks=known_bug("B1422"),
+        id="B1422",
+    ),
+    pytest.param(
+        "[((x := ones.sel(time='2020-01')) / (x.where(x != 0) if masks else x)).resample(time='1D').max().save('ratio')"
+        " for masks in (False, True)][1].v.mean()",
+        1,
+        marks=known_bug("B1423"),
+        id="B1423",
+    ),
 ]
 
 
@@ -30,7 +43,9 @@ def test_an_expression_has_its_answer(federation, formula, wanted):
         for name, each in data.items():
             store.ingest(name, each, create=True)
         try:
-            found = float(eval(formula, {"np": np, "xr": xr, "tx": tx} | {name: store[name].v for name in data}))
+            found = float(
+                eval(formula, {"np": np, "xr": xr, "tx": tx, "store": store} | {name: store[name].v for name in data})
+            )
         except tx.Refused as refusal:
             found = refusal
     promise(found == wanted, found)

@@ -233,3 +233,26 @@ def test_a_map_is_matched_to_periods_with_any_labels(store, data):
     found, wanted = (each["year"].v.sel(lat=[10, 20]).resample(time="ME").mean() for each in (store, data))
     peaks = store["rain"].v.max("time").match_cell(found)
     assert_same((found - peaks).compute(), wanted - data["rain"].v.max("time"))
+
+
+def test_a_function_is_not_called_again_later(store, data, tmp_path):
+    store.ingest("limits", data["rain"].isel(time=slice(5)), create=True)
+    limit = 5
+    count = store["limits"].v.agg(n=lambda v: (v > limit).sum())
+    limit = 10
+    assert xr.load_dataset(count.download(tmp_path / "n.nc")).n == (data["rain"].v[:5] > 5).sum()
+    store.ingest("limits", data["rain"].isel(time=slice(5, None)))
+    with pytest.raises(tx.Refused, match="Take it again"):
+        count.compute()
+
+
+def test_a_formula_of_old_labels_keeps_no_new_step_out(store, data):
+    store.ingest("labels", data["rain"].isel(time=slice(5)), create=True)
+    x, formulas = store["labels"].v, ["x.where(x['time.day'] != 3).sum()", "x.isel(time=x.time.dt.day % 3 == 1).sum()"]
+    rebuilt = [eval(each, {"x": x}) for each in formulas]
+    refused = x.where(x.time.dt.strftime("%d") != "03").sum()
+    store.ingest("labels", data["rain"].isel(time=slice(5, None)))
+    for found, formula in zip(rebuilt, formulas, strict=True):
+        assert found.compute() == eval(formula, {"x": data["rain"].v})
+    with pytest.raises(tx.Refused, match="Take it again"):
+        refused.compute()

@@ -111,9 +111,12 @@ def _kept(x: Any) -> Any:
     if recipe := _recipe(x):
         return recipe
     if not isinstance(x, xr.DataArray | xr.Dataset | np.ndarray):
-        return x
+        # A user's function may give something else when it is called again.
+        return recipes.FORGOTTEN if callable(x) and not isinstance(x, type | np.ufunc) else x
     plain = _bare(x)
-    if plain.nbytes > _MAX_KEPT_BYTES and (isinstance(plain, np.ndarray) or not sources.nodes_in(plain)):
+    is_in_memory = isinstance(plain, np.ndarray) or not sources.nodes_in(plain)
+    # One with the old steps would keep new ones out.
+    if is_in_memory and (plain.nbytes > _MAX_KEPT_BYTES or "time" in getattr(plain, "dims", ())):
         return recipes.FORGOTTEN
     return _shaped(plain.copy())
 
@@ -206,7 +209,8 @@ def _taken(recipe: Recipe, arguments: Sequence[Any], options: dict[str, Any]) ->
         first = arguments[0]
         has_shape = not unshaped and (not isinstance(first, GroupBy) or groups.are_xarrays(first._grouped))
         if has_shape and name == "agg" and (found := _aggregated(*arguments, **options)) is not None:
-            return _shaped(found, recipe)
+            job = None if recipe.is_whole else recipes.translated(replace(recipe, options=options))
+            return _shaped(found, replace(recipe, job=job))
         if not (has_shape and name in pairs.BY_NAME):
             return _by_a_job(recipe, arguments, options, operands)
         take = pairs.BY_NAME[name]
@@ -432,7 +436,7 @@ class _Shaped(_Values, pairing.Checked):
 
     def _become(self, result: Any) -> Any:
         recipe = _recipe(result)
-        if not (isinstance(result, _Shaped) and in_place.took_values(self, result)):
+        if not (isinstance(result, _Shaped) and in_place.took_values(_bare(self), _bare(result))):
             return result
         _remember(self, recipe)
         return self
@@ -447,6 +451,10 @@ class _Shaped(_Values, pairing.Checked):
     @property
     def sizes(self) -> Any:
         return self._measured().sizes
+
+    @property
+    def indexes(self) -> Any:
+        return self._measured().indexes
 
     def __reduce_ex__(self, _: object) -> Any:
         """Without the recipe, which has the store's token."""
@@ -487,7 +495,7 @@ class _Shaped(_Values, pairing.Checked):
                 job[key]
             raise
         recipe = _part(self, operator.itemgetter(key), partial(own_spellings.item, key))
-        return _shaped(found, recipe, is_of_labels=recipe is not None and key in GRID)
+        return _shaped(found, recipe, is_of_labels=recipe is not None and (key in GRID or key.startswith("time.")))
 
 
 class Array(_Shaped, xr.DataArray, metaclass=ABCMeta):

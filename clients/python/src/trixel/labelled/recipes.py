@@ -83,7 +83,9 @@ class Recipe:
     def of_step(cls, name: str, take: Callable[..., Any], spell: Any, arguments: Any, options: Any) -> Recipe:
         inputs = _inputs([arguments, options])
         origins = frozenset(origin for each in inputs for origin in each.origins)
-        picks = name in _BY_POSITION and (len(arguments) > 1 or "time" in options)
+        # A mask of the labels is worked out again.
+        indexer = arguments[1] if len(arguments) > 1 else options.get("time")
+        picks = name in _BY_POSITION and indexer is not None and not isinstance(indexer, Recipe)
         picks = picks or any(each.picks_steps for each in inputs)
         return cls(
             name,
@@ -101,7 +103,7 @@ class Recipe:
         return replace(self, kinds={key: Kind(frozenset(each.dims), each.dtype.kind) for key, each in arrays.items()})
 
 
-# It stands for an operand that is too large to keep a copy of.
+# It stands for an operand that cannot be given again, such as a function or a large array.
 FORGOTTEN = Recipe("an array", lambda: None, None, (), {}, frozenset(), is_whole=False)
 
 
