@@ -1,0 +1,41 @@
+"""Where the Python client still goes by an end stamp, or keeps a match's warning back."""
+
+import warnings
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import trixel as tx
+from harness.known import known_bug, promise
+from harness.notebook_data import grid
+
+EDGES = pd.date_range("2020-01-01", periods=4, freq="MS")
+
+
+@pytest.fixture
+def store(federation):
+    env = federation(1, 1).cluster.env()
+    with tx.connect(env["TRIXEL_URL"], env["TRIXEL_TOKEN"]) as store:
+        yield store
+
+
+@known_bug("B1160")
+def test_the_months_of_what_a_function_gives_are_those_that_its_means_cover(store):
+    means = grid(1, ["v"], [0, 10], [0, 10], time=EDGES[1:])
+    means["time_bnds"] = ("time", "ends"), np.stack([EDGES[:-1], EDGES[1:]], 1)
+    means.time.attrs["bounds"], means.v.attrs["cell_methods"] = "time_bnds", "time: mean"
+    store.ingest("means", means, create=True)
+    months = xr.where(store["means"].v > 8, 1, 0).time.dt.month.values.tolist()
+    promise(months == [1, 2, 3], months)
+
+
+@known_bug("B1270")
+def test_a_match_in_a_stage_warns_of_absent_partners(store):
+    for name, steps in ("rain", EDGES), ("cloud", EDGES + pd.Timedelta("15min")):
+        store.ingest(name, grid(1, ["v"], [0, 10], [0, 10], time=steps), create=True)
+    clear = (rain := store["rain"].v).where(store["cloud"].v.match_cell(rain) != 1)
+    with warnings.catch_warnings(record=True, action="always") as caught:
+        (rain - clear.mean("time")).max().compute()
+    promise(any(each.category is tx.CoverageWarning for each in caught), "no warning")
