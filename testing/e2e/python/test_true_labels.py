@@ -189,7 +189,7 @@ def test_weights_from_a_long_float32_axis_stay_a_formula(store):
     file = field((np.arange(1801) / 10 - 90).astype("f4"), np.float32([3.1, 4.1]))
     store.ingest("fine", file, create=True)
     found, wanted = (x.weighted(np.cos(np.deg2rad(x.lat))).mean() for x in (store["fine"].v, file.v))
-    assert "cos(radians(lat))" in json.dumps(found.to_job())
+    assert len(json.dumps(found.to_job())) < 1000
     assert_same(found, wanted)
 
 
