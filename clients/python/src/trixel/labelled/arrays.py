@@ -352,6 +352,10 @@ class _Values(_Operators):
 
         recipe = _recipe(self) or recipes.FORGOTTEN
         with one_version():
+            # Values that have folded to a constant have no graph to be checked by.
+            for each in () if recipe.is_whole or plans.sources_of(*_premises(self)) else recipe.origins:
+                if each.source and each.changes()[1]:
+                    raise outdated("The steps", each.source.name)
             if not recipes.is_outdated(recipe, only_for_steps=True):
                 try:
                     return way(self)
