@@ -4,7 +4,7 @@ import json
 import math
 import uuid
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -15,7 +15,7 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
-from trixel import period_notes, times
+from trixel import period_notes, times, warning_filters
 from trixel.labels import COORDINATE, Meaning
 from trixel.query.area import FIRST_LONGITUDE, MICRO, Arc, Area, Axes, Box
 from trixel.query.expression import Level
@@ -45,7 +45,9 @@ def one_version() -> Iterator[None]:
     """Within it, the newest version stays the one that the first question found."""
     token = _settled.set({} if (outer := _settled.get()) is None else outer)
     try:
-        yield
+        # Every step and every run begins here.
+        with warning_filters.kept() if outer is None else nullcontext():
+            yield
     finally:
         _settled.reset(token)
 
@@ -147,11 +149,17 @@ class Description:
             found["resolution"] = {"km": millimetres / 1e6}
         if self.message.HasField("times"):
             found |= {"start": times.iso(covered.start, calendar), "end": times.iso(covered.end - 1, calendar)}
-            found["calendar"] = calendar
+            found["calendar"] = "noleap" if self.shape.is_noleap else calendar
         if coverage.time_step:
             found |= {"time_step": coverage.time_step, "gap_count": coverage.gap_count}
             found["gaps"] = [(times.iso(gap.after, calendar), times.iso(gap.before, calendar)) for gap in coverage.gaps]
         return attributes_of(self.message.dataset.metadata.attributes) | found | {"cells": self.message.cells}
+
+    def may_overlap(self, name: str) -> bool:
+        """Whether it holds running totals or sums. Only the nodes know whether the bounds of the latter overlap."""
+        own = self._variables[name]
+        is_a_sum = own.time_method.endswith("sum") or own.time_period.startswith("overlapping")
+        return is_a_sum or own.time_method == "running total"
 
     def variable_attributes(self, name: str) -> dict[str, Any]:
         units = self._variables[name].units
@@ -345,6 +353,9 @@ class PinnedCoverage:
                 assembly.finish()
             self._probes[key] = table.header.decoded(table.values)
         return self._probes[key]
+
+    def levels(self, dataset: Stored) -> dict[str, Level]:
+        return self.described(dataset).levels
 
     def box(self, dataset: Stored) -> Box | None:
         return self.described(dataset, wants_coverage=True).box()

@@ -14,15 +14,17 @@ from typing import Any, Final, Literal, TypeAlias
 import xarray as xr
 
 from trixel import period_notes, saves
-from trixel.catalog import Catalog, PinnedCoverage
-from trixel.errors import CoverageWarning, bad_argument
+from trixel.catalog import Catalog, PinnedCoverage, one_version
+from trixel.cells.axes import as_in_file
+from trixel.errors import CoverageWarning, Refused, bad_argument
 from trixel.progress import ProgressBar
 from trixel.query import compiler, infinities
-from trixel.query.as_in_xarray import finish_of
+from trixel.query.as_in_xarray import finish_of, grid_of, lacking_in
+from trixel.query.grouping import as_reduction
 from trixel.query.model import Query
 from trixel.query.regions import Regions
 from trixel.query.written import ParsedJob, features_of, groups_of
-from trixel.result.assembly import Assembly, MemoryTable, is_sparse
+from trixel.result.assembly import Assembly, MemoryTable, NoTable, is_sparse
 from trixel.result.files import result_file
 from trixel.result.labels import labelled
 from trixel.result.lazy import lazy_dataset
@@ -31,6 +33,7 @@ from trixel.rpc.fetch import Download
 from trixel.rpc.save import Save
 from trixel.v1.common_pb2 import Empty
 from trixel.v1.job_pb2 import Confirmation, Explanation, JobList, JobRequest, JobStatus, ListJobsRequest, SubmitRequest
+from trixel.v1.model_pb2 import DatasetMetadataProto
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
 
 # What a result needs, to be as xarray's would.
@@ -88,21 +91,26 @@ class _Result:
         with Assembly(table := MemoryTable(max_bytes)) as assembly:
             report = self._into(assembly)
         if warns:
-            _warn(report)
+            warn(report["warnings"])
         is_recorded = isinstance(self._job, str) or not self._job.may_record_later
         return self._labelled(table.header.decoded(table.values), report["job"] if is_recorded else None)
 
-    def in_file(self, path: str | os.PathLike[str]) -> Path:
-        with result_file(target := Path(path).expanduser()) as assembly:
+    def check(self) -> None:
+        with Assembly(NoTable()) as assembly:
+            self._into(assembly)
+
+    def in_file(self, path: str | os.PathLike[str], query: Query | None) -> Path:
+        with result_file(target := Path(path).expanduser(), lacking_in(query) if query else {}) as assembly:
             report = self._into(assembly)
-        _warn(report)
+        warn(report["warnings"])
         return target
 
 
-def _warn(report: dict[str, Any]) -> None:
+def warn(messages: Sequence[str]) -> None:
+    """At the user's own line."""
     callers = (frame.f_globals.get("__package__") or "" for frame, _ in traceback.walk_stack(sys._getframe()))
     level = 1 + sum(1 for _ in takewhile(lambda package: package.partition(".")[0] == "trixel", callers))
-    for message in report["warnings"]:
+    for message in messages:
         warnings.warn(message, CoverageWarning, stacklevel=level)
 
 
@@ -116,8 +124,12 @@ class Job:
         snapshot: int,
         regions: Regions | None = None,
         finish: Finish | None = None,
+        no_file: Refused | None = None,
+        query: Query | None = None,
     ) -> None:
         self.id = id
+        self._query = query
+        self._no_file = no_file
         self.snapshot = snapshot
         self._federation = federation
         self._is_cancelled = False
@@ -137,7 +149,9 @@ class Job:
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         """Streams the result into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
-        return self._result.in_file(path)
+        if self._no_file:
+            raise self._no_file
+        return self._result.in_file(path, self._query)
 
     def status(self) -> Literal["running", "done", "failed", "cancelled"]:
         """Of a failed job, `report` raises the error. One that waits for nodes to come back is still running."""
@@ -192,18 +206,31 @@ def _texts(job: dict[str, Any]) -> tuple[str, str]:
     return text.replace(largest, '"regions.geojson"'), largest
 
 
+def _as_in_xarray(query: Query, coverage: PinnedCoverage) -> Finish:
+    finish, grid = finish_of(query, coverage), grid_of(query)
+    description = grid and coverage.described(grid)
+    return lambda result: as_in_file(finish.applied(result), description) if description else finish.applied(result)
+
+
 class Submission:
     """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
 
     def __init__(
-        self, catalog: Catalog, query: Query, saved_as: str | None = None, *, finish: Finish | None = None
+        self,
+        catalog: Catalog,
+        query: Query,
+        saved_as: str | None = None,
+        *,
+        finish: Finish | None = None,
+        no_file: Refused | None = None,
     ) -> None:
+        self._no_file = no_file
         saved = saves.SavedCoverage(catalog, saved_as, query) if saved_as else None
         coverage = saved or PinnedCoverage(catalog)
         compiled, generations, self._periods = saved.to_job() if saved else compiler.to_job(query, coverage)
         self.job: dict[str, Any] = compiled | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
-        self._finish = finish or (None if saved else finish_of(query, coverage).applied)
+        self._finish = finish or (None if saved else _as_in_xarray(query, coverage))
         self._request = coverage.catalog.submission(generations)
         if (
             isinstance(job := query.frame, ParsedJob)
@@ -246,21 +273,28 @@ class Submission:
 
     def download(self, path: str | os.PathLike[str]) -> Path:
         self._request.may_record_later = True
-        return _Result(self._federation, self._request, self._regions).in_file(path)
+        return _Result(self._federation, self._request, self._regions).in_file(path, self._query)
+
+    def check(self) -> None:
+        self._request.may_record_later = True
+        _Result(self._federation, self._request, None).check()
 
     def submit(self) -> Job:
         self._request.detached = True
         confirmed = self._confirm()
-        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish)
+        return Job(
+            self._federation, confirmed.job, confirmed.snapshot, self._regions, self._finish, self._no_file, self._query
+        )
 
-    def save(self, name: str) -> None:
+    def save(self, name: str, axes: DatasetMetadataProto | None = None) -> None:
+        self._request.text += saves.note_of_lacking(self._query)
         if self._periods:
             self._request.text += period_notes.note(self._request.text, self._request.snapshot, self._periods)
         if (self._request.regions or "regions" not in self.job.get("group", {})) and (regions := self._regions):
             self._request.text = saves.with_labels_noted(self._request.text, regions)
         with closing(ProgressBar()) as bar:
-            report = Save(self._federation, self._confirm(), name, bar.reached).run().report()
-        _warn(report)
+            report = Save(self._federation, self._confirm(), name, axes, bar.reached).run().report()
+        warn(report["warnings"])
 
     def _confirm(self) -> Confirmation:
         return self._federation.call("Submit", self._timed, Confirmation)
@@ -273,16 +307,15 @@ class Submission:
         return self._request
 
 
-def as_in_numpy(
-    catalog: Catalog,
-    query: Query,
-    max_bytes: int,
-    *,
-    finish: Finish | None = None,
-    warns: bool = True,
-    shows_id: bool = True,
-) -> xr.Dataset:
-    """A query's result, or an `InfinityError` if numpy's would differ."""
-    marked = infinities.marked(query)
-    result = Submission(catalog, marked, finish=finish).compute(max_bytes, warns=warns, shows_id=shows_id)
-    return result if marked == query else infinities.checked(result)
+def as_in_numpy(catalog: Catalog, query: Query, **options: Any) -> Submission:
+    """Its result is refused with an `InfinityError` if numpy's would differ."""
+    return Submission(catalog, infinities.marked(as_reduction(query)), **options)
+
+
+def save(catalog: Catalog, query: Query, name: str, axes: DatasetMetadataProto | None) -> None:
+    """Its values do not pass this machine, so a job of their own looks for any infinity first."""
+    with one_version():
+        submission = Submission(catalog, query, name)
+        if marks := infinities.alone(infinities.marked(as_reduction(query))):
+            Submission(catalog, marks).check()
+        submission.save(name, axes)

@@ -16,17 +16,17 @@ from trixel.api.operators import Operators, R
 from trixel.api.reductions import Reductions
 from trixel.catalog import Catalog, PinnedCoverage
 from trixel.errors import bad_job
-from trixel.query import joining, logic, selection
+from trixel.query import as_in_xarray, empty_periods, joining, logic, selection
 from trixel.query.aggregates import Formula, aggregate
 from trixel.query.area import MICRO, TURN
-from trixel.query.expression import Number, Text, call, substitute
+from trixel.query.expression import NULL, Number, Text, call, substitute
 from trixel.query.frames import CYCLES, NOLEAP_DAYS, Classes, Degrees, Grid, Reduction, Space, Stage, Trixels
 from trixel.query.grouping import Dimensions, Keys, period_named, pooling_of
 from trixel.query.model import Query
 from trixel.query.regions import regions
 
 _CYCLES = {f"time.{cycle.name}": cycle for cycle in CYCLES.values()}
-_NAMED_REDUCTIONS = ("count", "sum", "min", "max", "mean", "median", "var", "std")
+NAMED_REDUCTIONS = ("count", "sum", "min", "max", "mean", "median", "var", "std")
 
 
 class Groupable(Protocol[R]):
@@ -163,10 +163,15 @@ class GroupBy(Reductions[R], Operators[R]):
             raise bad_job(
                 "Arithmetic on groups needs a cycle, such as 'time.month', and a reduction by the same cycle."
             )
+        # A member that does not occur has no value, unless a formula has filled it.
+        is_filled = empty_periods.fills_gaps(query.entries.values())
+        levels = as_in_xarray.levels_of(query, values._coverage()) if is_filled else query.levels()
         query = joining.matched(values._operands(normal)[0], values._query, {"match": "cell"})
         for cycle in cycles:
-            dimension, field = query.levels()[cycle.name].dimension, Text(cycle.field)
-            query = query.map(partial(substitute, dimension=dimension, pick=field))
+            level, field = levels[cycle.name], Text(cycle.field)
+            query = query.map(partial(substitute, dimension=level.dimension, pick=field))
+            if not {*cycle.values} <= {*level.values}:
+                query = query.map(partial(logic.where, condition=logic.is_among(field, level.values), other=NULL))
         return normal._with(query)
 
 
@@ -200,8 +205,8 @@ def aggregated(values: Groupable[Any], keys: Keys | None, dim: Dimensions, entri
     argument = values._with(replace(query, pooling=pooling))
     results = {}
     for name, entry in entries.items():
-        if not callable(entry) and entry not in _NAMED_REDUCTIONS:
-            raise bad_job(f"The entry '{name}' must be a function, or one of: {', '.join(_NAMED_REDUCTIONS)}.")
+        if not callable(entry) and entry not in NAMED_REDUCTIONS:
+            raise bad_job(f"The entry '{name}' must be a function, or one of: {', '.join(NAMED_REDUCTIONS)}.")
         results[name] = entry(argument) if callable(entry) else getattr(argument, entry)()
         if _query_of(results[name], f"The entry '{name}'").frame != pooling.reduction:
             raise bad_job(f"The entry '{name}' must reduce its argument, as lambda v: v.max() - v.min() does.")

@@ -1,23 +1,29 @@
 """Takes a step on plain xarray objects with lazy values."""
 
+import operator
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
 from functools import cache
-from typing import Any
+from importlib.util import find_spec
+from typing import Any, cast
 
 import numpy as np
 import xarray as xr
 from xarray.computation.rolling import Coarsen, Rolling
 from xarray.computation.weighted import Weighted
+from xarray.core import duck_array_ops
 from xarray.core.groupby import GroupBy
 
 from trixel.errors import Error, Refused, bad_job
-from trixel.labelled import groups, methods, pairing, selections, sources
+from trixel.labelled import clock, groups, methods, pairing, premises, selections, sources
+from trixel.lazy import graph
 from trixel.lazy.duck import Deferred
 from trixel.lazy.moves import LazyMaskError
 
 GROUPS = GroupBy, Rolling, Coarsen, Weighted, groups.LazyGroups
 ERRORS = TypeError, KeyError, IndexError, OverflowError, ValueError
+_OF_WINDOWS = "sum mean min max var std median".split()
+_OF_GROUPS = {name: name for name in (*_OF_WINDOWS, "count", "prod", "cumsum", "cumprod")}
+_OF_GROUPS |= {"all": "array_all", "any": "array_any"}
 # Their operands are labels, positions or things to compare, and are not aligned.
 _UNALIGNED = set("sel isel [] drop_sel interp interp_like assign_coords equals identical broadcast_equals copy".split())
 
@@ -29,11 +35,19 @@ def mapped(change: Callable[[Any], Any], value: Any) -> Any:
 
 
 def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any]) -> Any:
-    arguments, options = _with_paired_labels(name, arguments, options)
+    def by_stamps(arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+        return _taken(name, take, *_with_paired_labels(name, arguments, options))
+
+    return premises.noted(lambda: clock.taken(name, by_stamps, arguments, options))
+
+
+def _taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options: dict[str, Any]) -> Any:
     if any(isinstance(each, GroupBy) for each in arguments):
         # In arithmetic on chunked groups, xarray would give the other operand to Dask.
         arguments = [_deferred(each) for each in arguments]
     first, *others = arguments
+    if name in ("to_netcdf", "to_zarr"):
+        arguments = first, *others = [fit_for_files(first), *others]
     if name in ("isel", "[]"):
         # xarray would take one lazy position for an array of them.
         others, options = mapped(
@@ -53,6 +67,10 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
     if isinstance(first, xr.DataArray | xr.Dataset) and sources.nodes_in(first):
         if (result := methods.replaced(name, arguments, options)) is not NotImplemented:
             return result
+    if isinstance(first, GroupBy) and name in ("prod", "cumsum", "cumprod"):
+        return _without_libraries(first, name, others, options)
+    if _is_a_large_broadcast(name, arguments):
+        arguments = first, *others = [_deferred(each) for each in arguments]
     # xarray cannot do some things with chunked arrays. Keys and indexers are then computed first, or else all.
     attempts: tuple[Callable[[], Any], ...] = (
         lambda: take(*arguments, **options),
@@ -61,9 +79,7 @@ def taken(name: str, take: Callable[..., Any], arguments: Sequence[Any], options
     )
     for attempt in attempts:
         try:
-            # flox would need the cells.
-            with xr.set_options(use_flox=False) if isinstance(first, GroupBy) else nullcontext():
-                result = attempt()
+            result = attempt()
             break
         except (*ERRORS, NotImplementedError) as error:
             is_of_chunks = any(each in str(error).lower() for each in ("chunk", "dask"))
@@ -96,10 +112,32 @@ def _with_paired_labels(name: str, arguments: Sequence[Any], options: dict[str, 
     return mapped(lambda each: found.get(id(each), each), [arguments, options])
 
 
+def _is_a_large_broadcast(name: str, operands: Sequence[Any]) -> bool:
+    """A formula of labels, such as `dayofyear * lat * lon`, can be as large as all the cells."""
+    arrays = [each for each in operands if isinstance(each, xr.DataArray)]
+    is_cellwise = hasattr(operator, f"__{name}__") or name.startswith("numpy.") or name == "where"
+    if not is_cellwise or any(map(sources.nodes_in, arrays)):
+        return False
+    sizes = {dim: length for each in arrays for dim, length in each.sizes.items()}
+    shapes = [tuple(length if dim in each.dims else 1 for dim, length in sizes.items()) for each in arrays]
+    return all(each.dtype.kind in "biuf" for each in arrays) and graph.stays_a_formula(shapes)
+
+
 def _deferred(x: Any) -> Any:
     if isinstance(x, xr.Dataset):
         return x.map(_deferred, keep_attrs=True)
     return x.copy(data=Deferred(methods.node_of(x))) if isinstance(x, xr.DataArray) else x
+
+
+def fit_for_files(x: Any) -> Any:
+    """Without those attributes of a stored dataset that a NetCDF file cannot hold."""
+    x = x.copy(deep=False)
+    x.attrs = {
+        name: each
+        for name, each in x.attrs.items()
+        if not (name in ("resolution", "gaps") and isinstance(each, dict | list))
+    }
+    return x
 
 
 def loaded(x: Any) -> Any:
@@ -124,6 +162,14 @@ def reduced(
     x: Any, grouped: Any, plain: Callable[[], Any], name: str, arguments: Sequence[Any], options: dict[str, Any]
 ) -> Any:
     """`grouped` is xarray's groups or windows of `x`, or `LazyGroups`, of which `plain` gives xarray's."""
+    # It has the premises of its keys.
+    x = grouped._original_obj if isinstance(grouped, GroupBy) else x
+    return premises.noted(lambda: _reduced(x, grouped, plain, name, arguments, options))
+
+
+def _reduced(
+    x: Any, grouped: Any, plain: Callable[[], Any], name: str, arguments: Sequence[Any], options: dict[str, Any]
+) -> Any:
     if isinstance(grouped, groups.LazyGroups) or (isinstance(grouped, GroupBy) and sources.nodes_in(x)):
         groupings = grouped.groupings if isinstance(grouped, groups.LazyGroups) else groups.of_xarray(grouped)
         if (result := groups.reduced(x, groupings, name, arguments, options)) is not NotImplemented:
@@ -134,12 +180,23 @@ def reduced(
     if isinstance(grouped, Rolling) and not arguments and sources.nodes_in(x):
         if (result := methods.rolled(grouped, name, options)) is not NotImplemented:
             return result
-    # These libraries would need the cells.
-    with xr.set_options(use_numbagg=False, use_bottleneck=False, use_flox=False):
-        result = getattr(plain(), name)(*arguments, **options)
+    result = _without_libraries(plain(), name, arguments, options)
     if isinstance(grouped, Coarsen) and not arguments:
         return methods.coarsened(result, grouped, name, options)
     return result
+
+
+def _without_libraries(grouped: Any, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+    """flox, numbagg and bottleneck would need the cells. xarray's options could avoid them only for all threads."""
+    if isinstance(grouped, Rolling) and name in _OF_WINDOWS and not arguments and sources.nodes_in(grouped.obj):
+        if options.keys() <= {"keep_attrs", "ddof"}:
+            return cast(Any, grouped).reduce(getattr(np, f"nan{name}"), **options)
+    if isinstance(grouped, GroupBy) and name in _OF_GROUPS and find_spec("flox") and sources.nodes_in(grouped._obj):
+        if isinstance(grouped._obj, xr.Dataset):
+            options = {"numeric_only": name not in ("count", "all", "any", "min", "max")} | options
+        found = grouped.reduce(getattr(duck_array_ops, _OF_GROUPS[name]), *arguments, **options)
+        return found.assign_coords(grouped._obj.coords) if name.startswith("cum") else found
+    return getattr(grouped, name)(*arguments, **options)
 
 
 @cache

@@ -36,8 +36,21 @@ def paired(operands: Sequence[Any]) -> list[Any]:
     return found
 
 
-def check(operands: Sequence[Any], excluded: frozenset[Hashable]) -> None:
-    """For operands that xarray is about to align by itself, and that cannot be given other labels any more."""
+class Checked:
+    """xarray's functions call each operand while they align. It is too late then to give it other labels."""
+
+    __slots__ = ()
+
+    def _reindex_callback(self, aligner: Any, *arguments: Any, **options: Any) -> Any:
+        _check(aligner.objects, aligner.exclude_dims)
+        return super()._reindex_callback(aligner, *arguments, **options)  # type: ignore[misc]
+
+
+class CheckedDataset(Checked, xr.Dataset):
+    __slots__ = ()
+
+
+def _check(operands: Sequence[Any], excluded: frozenset[Hashable]) -> None:
     axes: dict[Hashable, xr.Variable] = {}
     for x in operands:
         for name, own in _axes(x).items():
@@ -50,7 +63,7 @@ def check(operands: Sequence[Any], excluded: frozenset[Hashable]) -> None:
 
 
 def _axes(x: Any) -> dict[Hashable, xr.Variable]:
-    variables = x.coords.variables
+    variables = (x if isinstance(x, xr.Coordinates) else x.coords).variables
     return {name: variables[name] for name in x.xindexes if name in x.dims and variables[name].size}
 
 

@@ -1,7 +1,7 @@
 """Computes a graph: on the nodes as far as they can, and the rest with numpy, all at one snapshot."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
@@ -10,7 +10,7 @@ import numpy as np
 import xarray as xr
 
 from trixel import times
-from trixel.catalog import Catalog, PinnedCoverage
+from trixel.catalog import Catalog, PinnedCoverage, one_version
 from trixel.errors import Refused
 from trixel.jobs import MAX_BYTES, as_in_numpy
 from trixel.lazy import graph, in_numpy
@@ -23,6 +23,9 @@ from trixel.query.expression import walk
 from trixel.query.frames import CYCLES, Join, Reduction, Variable, public_name
 from trixel.query.model import Query
 
+# The nodes say so of running totals and overlapping sums. Adding those up here would be no better.
+_OF_TOTALS = "counts the same amount many times"
+
 
 @dataclass
 class Run:
@@ -33,8 +36,13 @@ class Run:
 
 
 run: ContextVar[Run | None] = ContextVar("run", default=None)
+# It is told the roots, what the nodes were lacking, the snapshot and the values, whenever some have been computed.
+on_read: ContextVar[Callable[[Sequence[Node], str | None, Catalog, list[Values]], None] | None] = ContextVar(
+    "on_read", default=None
+)
 
 
+@one_version()
 def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
     current, refused = run.get() or Run(), frozenset[Node]()
     if (needed := sum(each.size * each.dtype.itemsize for each in roots)) > current.max_bytes and not (
@@ -55,7 +63,7 @@ def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
                     known |= _results(plan.catalog, query, {each: plan.jobs[each] for each in nodes}, current)
             break
         except Refused as error:
-            if error.code not in ("BAD_JOB", "LIMIT_EXCEEDED"):
+            if error.code not in ("BAD_JOB", "LIMIT_EXCEEDED") or _OF_TOTALS in error.message:
                 raise
             refused, cause = refused | {*nodes}, f" Its job was refused: {error.message}"
     for fetch in plan.fetches():
@@ -69,7 +77,10 @@ def computed(roots: Sequence[Node], lacking: str | None = None) -> list[Values]:
             known[view] = in_numpy.picked(values, tuple(index), len(view.shape)) if fetch.is_block else values
     if plan.catalog and not current.attributes:
         current.attributes.append({"snapshot": plan.catalog.version})
-    return in_numpy.values_of(roots, known)
+    found = in_numpy.values_of(roots, known)
+    if plan.catalog and (tell := on_read.get()):
+        tell(roots, lacking, plan.catalog, found)
+    return found
 
 
 def _cells(catalog: Catalog, source: Source, index: Index, current: Run) -> Values:
@@ -88,7 +99,7 @@ def _results(catalog: Catalog, query: Query, nodes: dict[Node, Placed], current:
     warns = not _matches_in(query).isdisjoint(
         each for source in sources_of(*nodes) if source.placed for each in _matches_in(source.placed.query)
     )
-    result = as_in_numpy(catalog, query, limit, finish=lambda result: result, warns=warns, shows_id=shows_id)
+    result = as_in_numpy(catalog, query, finish=lambda result: result).compute(limit, warns=warns, shows_id=shows_id)
     current.attributes.append(result.attrs)
     return {node: at_places(result[f"value{n}"], node, placed) for n, (node, placed) in enumerate(nodes.items())}
 

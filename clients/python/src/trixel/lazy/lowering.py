@@ -14,7 +14,7 @@ import numpy as np
 from trixel import times
 from trixel.catalog import PinnedCoverage
 from trixel.errors import Refused
-from trixel.lazy import arithmetic, clocks, drivers, fusion, graph, groupings, rewrites, shortcuts, tables
+from trixel.lazy import arithmetic, clocks, drivers, fusion, graph, groupings, in_numpy, rewrites, shortcuts, tables
 from trixel.lazy.graph import Cellwise, Key, Local, Node, Reduced, Scanned, Values, View, Windowed, along, varying
 from trixel.lazy.places import Placed, Source, as_selected, covering, used, wrapped
 from trixel.lazy.tables import Dates, Field
@@ -58,15 +58,32 @@ class _NotAlongTimeError(LackingError):
         self.scan = node
 
 
+class _LocalFormulaError(LackingError):
+    """The nodes lack a function of small local arrays, whose values may yet be a table."""
+
+    def __init__(self, step: Node) -> None:
+        super().__init__(step)
+        self.step = step
+
+
 class _SharedVisitError(Exception):
     """One cell is visited for several places of the result, at which something else differs."""
 
 
-class _LargeTableError(LackingError):
-    def __init__(self, table: Local, user: Node, driver: drivers.Driver) -> None:
+class _LargeArrayError(LackingError):
+    def __init__(self, values: Values, user: Node) -> None:
         super().__init__(user)
+        self.operation += f" with a local array of {values.size:,} values, which store.ingest could send them"
+
+
+class _LargeTableError(_LargeArrayError):
+    def __init__(self, table: Local, user: Node, driver: drivers.Driver) -> None:
+        super().__init__(table.values, user)
         self.table, self.user, self.driver = table, user, driver
-        self.operation += f" with a local array of {table.values.size:,} values, which store.ingest could send them"
+
+
+def _is_of_cells(node: Node) -> bool:
+    return isinstance(node, View) and not isinstance(node.source, Local)
 
 
 class Lowering:
@@ -147,6 +164,8 @@ class Lowering:
                 return wanted(_Job(self, node, staged, shares_visits=shares_visits))
             except _SharedVisitError:
                 shares_visits = False
+            except _LocalFormulaError as error:
+                node, staged = rewrites.substituted(node, {error.step: in_numpy.as_local(error.step)}), {}
             except _NotAlongTimeError as error:
                 scan = error.scan
                 length = scan.shape[scan.axis]
@@ -214,6 +233,8 @@ class _Job:
         self._shares_visits = shares_visits
         self._lowering, self._node, argument = lowering, node, node.arguments[0]
         self._shape, self._formulas = argument.shape, dict[Node, Expression]()
+        if not argument.size:
+            raise LackingError(node)
         staged = rewrites.too_large(node.inputs) | staged
 
         def is_written_out(step: Node) -> bool:
@@ -224,12 +245,12 @@ class _Job:
         steps = list(graph.walk(*node.inputs, into=is_written_out))
         if lacking := next((each for each in steps if not isinstance(each, Cellwise | Scanned | View | Local)), None):
             raise LackingError(lacking)
-        views = {x: lowering.placed(staged.get(x, x)) for x in steps if isinstance(x, View) or x in staged}
+        views = {x: lowering.placed(staged.get(x, x)) for x in steps if _is_of_cells(x) or x in staged}
         self._read_whole = views.keys()
         # A view that is nowhere used, such as a shift past the whole axis, has no cells.
         self._views = {view: each for view, each in views.items() if all(len(used(x)) for x in each.labels.values())}
         self._gaps = {view: (each.gaps, each.fill) for view, each in views.items() if each.gaps is not None}
-        if not self._views or not argument.size:
+        if not self._views:
             raise LackingError(node)
         self._driver = self._best_driver()
         home = self._driver.placed
@@ -242,8 +263,11 @@ class _Job:
         may_move = home.may_move and (bool(self._clock) or lowering.keeps_slices)
         self._cells, self._domain = covering(home, self._driver.labels, lead_in, may_move=may_move)
         self._scans = lead_in > 0 or any(isinstance(each, Scanned) and each not in staged for each in steps)
+        self._as_selected = self._cells
         if lowering.keeps_slices:
-            self._cells = as_selected(home, self._cells, self._domain, self._clock, scans=self._scans)
+            self._as_selected = as_selected(home, self._cells, self._domain, self._clock, scans=self._scans)
+            # A reduction's groups do not depend on the ends of its area, and a further save must repeat the first's.
+            self._cells = replace(self._as_selected, area=self._cells.area)
         # For each axis, the driver's dimensions along it, or else its loop.
         self._dimensions: dict[int, list[str]] = {}
         for name, labels in self._driver.labels.items():
@@ -337,15 +361,9 @@ class _Job:
             {*self._dimensions.get(axis, ())} & {*MAP} for axis in varying(values)
         ):
             return self._table_on_curves(values, known)
-        for axis in {*varying(values)} - self._fields.keys():
-            labels = self._driver.labels
-            self._fields[axis] = (
-                [Field(self._loops[axis], np.array(self._loops[axis].values, float))]
-                if axis in self._loops
-                else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
-            )
         try:
-            return tables.table(values, [self._fields.get(axis, []) for axis in range(values.ndim)], known)
+            fields = [self._fields_along(axis) if axis in varying(values) else [] for axis in range(values.ndim)]
+            return tables.table(values, fields, known)
         except tables.TooLargeError:
             visited = (
                 self._driver.labels[name]
@@ -356,6 +374,33 @@ class _Job:
             if self._shares_visits and any(len(used(each)) < np.count_nonzero(~np.isnan(each)) for each in visited):
                 raise _SharedVisitError from None
             raise
+
+    def _fields_along(self, axis: int) -> list[Field]:
+        if axis not in self._fields:
+            labels = self._driver.labels
+            self._fields[axis] = (
+                [Field(self._loops[axis], np.array(self._loops[axis].values, float))]
+                if axis in self._loops
+                else [each for name in self._dimensions[axis] for each in self._fields_of(name, labels[name].ravel())]
+            )
+        return self._fields[axis]
+
+    def _looked_up(self, view: View, values: Values) -> Expression:
+        """A local array that is too large to be written out for each place, by the formulas of its own positions."""
+        fields: list[list[Field]] = []
+        for length, positions in zip(values.shape, view.index, strict=True):
+            axes, is_used = varying(positions), positions != graph.UNUSED
+            if length == 1:
+                fields.append([])
+            elif len(axes) == 1 and np.array_equal(np.sort(positions, None), np.arange(length)):
+                if self._driver.placed.is_curved and {*self._dimensions.get(axes[0], ())} & {*MAP}:
+                    raise tables.TooLargeError
+                order = positions.ravel().argsort()
+                fields.append([each._replace(values=each.values[order]) for each in self._fields_along(axes[0])])
+            else:
+                own = np.where(np.isin(np.arange(length), positions), np.arange(length), np.nan)
+                fields.append([Field(self._table(positions, is_used), own)])
+        return tables.table(values, fields)
 
     def _table_on_curves(self, values: Values, known: Values | None) -> Expression:
         """It must depend on the latitude alone, or on the longitude."""
@@ -395,12 +440,20 @@ class _Job:
                         raise _LargeTableError(node, self._node, self._driver) from None
                 case _ if node in self._read_whole:
                     found = self._read(node) if node in self._views else NULL
+                case View(source=Local(values=values)) if node.dtype.kind in "biuf":
+                    try:
+                        found = self._looked_up(node, values)
+                        found = call(HOLDS, found) if node.dtype == bool else found
+                    except tables.TooLargeError:
+                        raise _LargeArrayError(values, self._node) from None
                 case Cellwise():
                     found = arithmetic.formula(
                         node, [self._formula(each) for each in arithmetic.finite_arguments(node)]
                     )
                 case Scanned():
                     found = self._scan(node)
+            if found is None and isinstance(node, Cellwise) and in_numpy.is_small_and_local(node):
+                raise _LocalFormulaError(node)
             if found is None:
                 raise LackingError(node if not isinstance(node, Local) else self._node)
             self._formulas[node] = found
@@ -538,14 +591,14 @@ class _Job:
         formulas = [self._formula(each) for each in node.arguments]
         self._check_clock(formulas[0])
         has_tables = any({*self._dimensions.get(axis, ())} & {*MAP} for axis in self._fields)
-        if may_leave_area and has_tables and self._cells.area != Area():
+        if may_leave_area and has_tables and self._as_selected.area != Area():
             raise LackingError(node)
         dropped = {
             name: int(each.item())
             for name, each in driver.labels.items()
             if each.size == 1 and not self._is_single(name, each)
         }
-        cells, ndim = replace(self._cells, dropped=frozenset(dropped.items())), len(node.shape)
+        cells, ndim = replace(self._as_selected, dropped=frozenset(dropped.items())), len(node.shape)
         labels = {name: each for name, each in driver.labels.items() if name not in dropped}
         domain = {name: self._domain[name] for name in labels}
         for axis, loop in self._loops.items():

@@ -5,9 +5,10 @@ import os
 import tempfile
 import threading
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
 from typing import IO, Protocol
 
 import numpy as np
@@ -48,6 +49,29 @@ class MemoryTable:
             whole.reshape(-1)[first_group : first_group + len(part)] = part
 
 
+class NoTable:
+    """For a result that is only to be checked."""
+
+    def begin(self, header: Header) -> None:
+        pass
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None:
+        pass
+
+
+class _Checked:
+    def __init__(self, table: Table, lacking: Mapping[str, Collection[str]]) -> None:
+        self._table, self._lacking = table, lacking
+
+    def begin(self, header: Header) -> None:
+        self._header = header
+        self._table.begin(replace(header, lacking=self._lacking))
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None:
+        self._header.check(entries)
+        self._table.write(first_group, entries)
+
+
 def is_sparse(layout: LayoutProto) -> bool:
     return any(axis.WhichOneof("kind") in ("trixel_level", "cells") for axis in layout.axes)
 
@@ -55,9 +79,11 @@ def is_sparse(layout: LayoutProto) -> bool:
 class Assembly(ExitStack):
     """Use it in `with`, which ends its threads and removes what it had to keep on disk."""
 
-    def __init__(self, table: Table, scratch: str | None = None) -> None:
+    def __init__(
+        self, table: Table, scratch: str | None = None, lacking: Mapping[str, Collection[str]] | None = None
+    ) -> None:
         super().__init__()
-        self._table = table
+        self._table = _Checked(table, lacking or {})
         self._scratch = scratch
         self._sparse: _SparseGroups | None = None
         self._writers = ThreadPoolExecutor(_WRITERS, "trixel-writer")

@@ -1,13 +1,15 @@
 """A result's dimensions, coordinates and attributes. The nodes describe them, as they do for the command's files."""
 
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import Any, Self, TypeAlias
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from trixel.query import infinities
 from trixel.v1.attribute_pb2 import AttributeProto
 from trixel.v1.result_pb2 import LayoutProto
 
@@ -31,6 +33,8 @@ class Header:
     entries: dict[str, dict[str, Any]]
     counts: list[str]
     attributes: dict[str, Any]
+    # The dimensions along which an entry only repeats its values, and which it does not have in a file.
+    lacking: Mapping[str, Collection[str]] = field(default_factory=dict)
 
     @classmethod
     def of(cls, layout: LayoutProto) -> Self:
@@ -43,12 +47,37 @@ class Header:
             coordinates[each.name] = xr.Variable(tuple(each.dimensions), shaped, attributes_of(each.attributes))
         sizes = {name: lengths[name] for name in message.entries[0].dimensions}
         entries = {each.name: attributes_of(each.attributes) for each in message.entries}
+        for attributes in entries.values():
+            if "long_name" in attributes:
+                attributes["long_name"] = infinities.without_mark(attributes["long_name"])
         counts = [entry.name for entry in layout.entries if entry.is_count]
         return cls(sizes, coordinates, entries, counts, attributes_of(message.attributes))
 
     @property
     def shape(self) -> tuple[int, ...]:
         return tuple(self.sizes.values())
+
+    def sizes_of(self, entry: str) -> dict[str, int]:
+        return {name: length for name, length in self.sizes.items() if name not in self.lacking.get(entry, ())}
+
+    def own_part(self, entry: str, box: Any, values: Values) -> tuple[Any, Values] | None:
+        """A box of groups, without the dimensions that the entry lacks. None unless it has the first place of those."""
+        axes = [axis for axis, name in enumerate(self.sizes) if name in self.lacking.get(entry, ())]
+        if not axes:
+            return box, values
+        if any(box[axis].start for axis in axes):
+            return None
+        own = tuple(each for axis, each in enumerate(box) if axis not in axes)
+        return own or ..., np.array(values[tuple(0 if axis in axes else slice(None) for axis in range(len(box)))])
+
+    def check(self, entries: Iterable[Values]) -> None:
+        """Refuses values to which an infinity has mattered."""
+        for each in entries if self._is_marked else ():
+            infinities.check(each)
+
+    @cached_property
+    def _is_marked(self) -> bool:
+        return infinities.is_marked(str(self.attributes.get("job")))
 
     def with_last(self, labels: NDArray[np.int64]) -> Self:
         """The nodes leave a sparse dimension empty, since its labels are known only once all groups have come."""
