@@ -62,6 +62,8 @@ class Wired(contextlib.ExitStack):
         self.enter_context(room(shares_for(len(self.names))))
         (self.folder / "hosts").write_text("".join(f"{site_of(name)} {name}\n" for name in self.names))
         trixel("configure", self.folder / "hosts", "-o", self.folder / "federation", allow_small=True).succeeded()
+        # Only the nodes can look up these hosts.
+        trixel("found", config=self.folder / "federation" / self.names[0] / "node.yaml").succeeded()
         direct = {name: f"{self.net}.{number}" for number, name in enumerate(self.names, 1)}
         seen = {name: dict(direct) for name in [*self.names, "client"]}
         for number, other in enumerate(name for name in self.names if name != self.lone):

@@ -86,7 +86,7 @@ def test_the_node_refuses_what_cannot_be_stored(mirror, bare, tmp_path, random):
         assert refusal(bare.clients.AlterDataset, alter)[0] == code
         # The usable halo is harmless, but ingests go by the other.
         other.ingest_halo.millis = millis
-        create = client.CreateRequest(id=new_id(), dataset=other, force=force, timeout_millis=60_000)
+        create = client.CreateRequest(id=new_id(), dataset=other, force=force, reader="CHECKED", timeout_millis=60_000)
         assert refusal(bare.clients.CreateDataset, create)[0] == code
     mirror.ingest("empty", file)
 

@@ -15,18 +15,12 @@ DAYS = pd.date_range("2020-01-01", periods=6)
 CASES = [
     pytest.param("ones.match_cell(curved.isel(time=[1, 3])).count()", 24, marks=known_bug("B1269"), id="B1269"),
     pytest.param(
-        "store.query((ones * ones.lat).roll(lat=1).mean('time').rename('v').to_job()).v.sel(lat=0).mean()",
+        "store.job((ones * ones.lat).roll(lat=1).mean('time').rename('v').submit().id).result().v.sel(lat=0).mean()",
         20,
         marks=known_bug("B1422"),
         id="B1422",
     ),
-    pytest.param(
-        "[((x := ones.sel(time='2020-01')) / (x.where(x != 0) if masks else x)).resample(time='1D').max().save('ratio')"
-        " for masks in (False, True)][1].v.mean()",
-        1,
-        marks=known_bug("B1423"),
-        id="B1423",
-    ),
+    pytest.param("(ones.isel(time=slice(3)).__isub__(1), ones.sum())[1]", 27, marks=known_bug("B1426"), id="B1426"),
 ]
 
 

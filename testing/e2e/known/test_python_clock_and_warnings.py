@@ -21,13 +21,19 @@ def store(federation):
         yield store
 
 
-@known_bug("B1160")
-def test_the_months_of_what_a_function_gives_are_those_that_its_means_cover(store):
+@pytest.mark.parametrize(
+    "times_of",
+    [
+        pytest.param(lambda x: xr.where(x > 8, 1, 0).time, marks=known_bug("B1160"), id="B1160"),
+        pytest.param(lambda x: x.time.astype("datetime64[s]"), marks=known_bug("B1425"), id="B1425"),
+    ],
+)
+def test_the_months_of_what_a_function_gives_are_those_that_its_means_cover(store, times_of):
     means = grid(1, ["v"], [0, 10], [0, 10], time=EDGES[1:])
     means["time_bnds"] = ("time", "ends"), np.stack([EDGES[:-1], EDGES[1:]], 1)
     means.time.attrs["bounds"], means.v.attrs["cell_methods"] = "time_bnds", "time: mean"
     store.ingest("means", means, create=True)
-    months = xr.where(store["means"].v > 8, 1, 0).time.dt.month.values.tolist()
+    months = times_of(store["means"].v).dt.month.values.tolist()
     promise(months == [1, 2, 3], months)
 
 

@@ -1,5 +1,7 @@
 """Everyday values keep every label on their way into a job, or are refused."""
 
+import datetime
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -256,3 +258,37 @@ def test_a_formula_of_old_labels_keeps_no_new_step_out(store, data):
         assert found.compute() == eval(formula, {"x": data["rain"].v})
     with pytest.raises(tx.Refused, match="Take it again"):
         refused.compute()
+
+
+@pytest.mark.parametrize(
+    ("name", "bare", "masked"),
+    [
+        ("ratio", lambda y: 2 / y, lambda y: 2 / y.where(y != 0)),
+        ("logarithm", np.log, lambda y: np.log(y.where(y > 0))),
+    ],
+)
+def test_a_save_goes_on_with_the_mask_that_a_later_period_needs(store, data, name, bare, masked):
+    ones = xr.ones_like(data["rain"])
+    divisors = (3 * ones).where((ones.time < DAYS[5]) | (ones.lat > 10), 0)
+    store.ingest(f"{name}_of", divisors, create=True)
+
+    def daily(formula, y, days):
+        return formula(y.v.sel(time=slice(*days))).resample(time="1D").max()
+
+    daily(bare, store[f"{name}_of"], ["2020-01-01", "2020-01-05"]).save(name)
+    with pytest.raises(tx.Refused, match="no infinities"):
+        daily(bare, store[f"{name}_of"], ["2020-01-06", "2020-01-10"]).save(name)
+    saved = daily(masked, store[f"{name}_of"], ["2020-01-06", "2020-01-10"]).save(name)
+    np.testing.assert_allclose(saved.v.values, daily(masked, divisors, [None, None]).values, rtol=1e-6)
+
+
+def test_whole_days_between_two_dates_can_be_saved(store, data):
+    days = slice(datetime.date(2020, 1, 2), datetime.date(2020, 1, 5))
+    saved = store["rain"].v.sel(time=days).resample(time="1D").max().save("between_dates")
+    np.testing.assert_allclose(saved.v.values, data["rain"].v.sel(time=days).values)
+
+
+@pytest.mark.parametrize("step", [lambda x: x.roll(lon=2).mean("time"), lambda x: x.shift(time=1).mean("lon")])
+def test_no_job_is_given_that_lacks_a_step(store, step):
+    with pytest.raises(tx.Refused, match="cannot label"):
+        step(store["rain"].v).to_job()

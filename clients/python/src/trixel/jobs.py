@@ -318,4 +318,10 @@ def save(catalog: Catalog, query: Query, name: str, axes: DatasetMetadataProto |
         submission = Submission(catalog, query, name)
         if marks := infinities.alone(infinities.marked(as_reduction(query))):
             Submission(catalog, marks).check()
-        submission.save(name, axes)
+        try:
+            submission.save(name, axes)
+        except Refused as refusal:
+            # Its earlier periods may have needed no mask.
+            if refusal.code != "BAD_JOB" or (earlier := infinities.unmasked(query)) == query:
+                raise
+            Submission(catalog, earlier, name).save(name, axes)

@@ -39,7 +39,7 @@ from trixel.labelled import (
     running,
     sources,
 )
-from trixel.labelled.crossing import OneJob, UnlabelledError
+from trixel.labelled.crossing import OneJob
 from trixel.labelled.in_xarray import loaded, mapped
 from trixel.labelled.recipes import Origin, Recipe
 from trixel.lazy import graph, plans
@@ -376,10 +376,7 @@ class _Values(_Operators):
 
     def to_job(self) -> dict[str, Any]:
         """The one job that gives these values."""
-        return self._run(lambda x: cast(dict[str, Any], x._job_text()))
-
-    def _job_text(self) -> dict[str, Any]:
-        return self._result().to_job()
+        return self._run(lambda x: cast(dict[str, Any], x._result().to_job()))
 
     def submit(self) -> Job:
         """Starts the job, and returns once its snapshot is fixed. It can be fetched for a day, from anywhere."""
@@ -411,12 +408,6 @@ class _Shaped(_Values, pairing.Checked):
         plans.catalog_of(*_premises(self))
         job: Lazy[Any] | None = recipes.translated(_recipe(self))
         return OneJob(_bare(self)).reduced() if job is None or rows.is_of_stored_cells(job) else job
-
-    def _job_text(self) -> dict[str, Any]:
-        try:
-            return self._result().to_job()
-        except UnlabelledError:
-            return self._submission().job
 
     def _submission(self) -> Submission:
         is_empty = not all(each.size for each in graph.walk(*_premises(self)))

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from trixel.errors import Refused
+from trixel.query import logic
 from trixel.query.expression import (
     EARLIER,
     HOLDS,
@@ -26,6 +27,7 @@ from trixel.query.expression import (
     Text,
     call,
     open_levels,
+    rewrite,
     walk,
 )
 from trixel.query.formulas import masks_of
@@ -75,6 +77,27 @@ def alone(query: Query) -> Query | None:
         if isinstance(each, Call) and each.function == "if" and each.arguments[1] == _MARK
     }
     return replace(query, entries=marks) if marks else None
+
+
+def unmasked(query: Query) -> Query:
+    """Without the masks that only keep out infinities, as in `x / y.where(y != 0)`. Its values are the same."""
+
+    def bare(node: Expression, *tests: str) -> Expression:
+        match node:
+            case Call(function="if", arguments=[_, x, _]):
+                if any(node == logic.where(x, logic.applied(test, x, _ZERO), NULL) for test in tests):
+                    return x
+        return node
+
+    def unmask(node: Expression) -> Expression:
+        match node:
+            case Call(function="/", arguments=[x, y]):
+                return replace(node, arguments=(x, bare(y, "!=")))
+            case Call(function="log", arguments=[x]):
+                return replace(node, arguments=(bare(x, "!=", ">"),))
+        return node
+
+    return query.map(lambda entry: rewrite(entry, unmask))
 
 
 def is_marked(job: str) -> bool:

@@ -30,7 +30,10 @@ def select(query: Query, labels: Mapping[str, Any], coverage: Coverage) -> Query
     for name, label in labels.items():
         cells, query = query.on_cells()
         if name == "time":
-            selected = _select_times(cells, *_limits(name, label))
+            first, last = _limits(name, label)
+            selected = _select_times(
+                cells, first, _end_of_slice(cells, last, coverage) if isinstance(label, slice) else last
+            )
             single = None if isinstance(label, slice) else _single_time(cells, _unwrapped(label), coverage)
         elif name in ("lat", "lon"):
             low, high = (None if end is None else _microdegrees(name, end, query.shape) for end in _limits(name, label))
@@ -47,6 +50,13 @@ def select(query: Query, labels: Mapping[str, Any], coverage: Coverage) -> Query
             selected = replace(selected, dropped=cells.dropped | {(name, single)})
         query = replace(query, frame=selected)
     return query
+
+
+def _end_of_slice(cells: Cells, label: Any, coverage: Coverage) -> Any:
+    """pandas ends at a date's midnight. If every step is at one, the whole day is the same, and can be saved."""
+    if type(label) is datetime.date and _single_time(cells, label.isoformat(), coverage) is None:
+        return datetime.datetime.combine(label, datetime.time())
+    return label
 
 
 def _single_time(cells: Cells, label: Any, coverage: Coverage) -> int | None:
@@ -76,9 +86,6 @@ def _limits(name: str, label: Any) -> tuple[Any, Any]:
     if _is_list(label) or (isinstance(label, slice) and label.step is not None):
         raise bad_job(f"Select '{name}' by one label, or by a slice without a step.")
     first, last = (label.start, label.stop) if isinstance(label, slice) else (label, label)
-    if isinstance(label, slice) and type(last) is datetime.date:
-        # pandas ends the slice at that midnight.
-        last = datetime.datetime.combine(last, datetime.time())
     return _unwrapped(first), _unwrapped(last)
 
 
