@@ -93,9 +93,12 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A timeless dataset from many files](decisions/mosaics.md)
 - [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
+- [One version in Python, and the newest](decisions/newest-version.md)
 - [When a reader may drop something](decisions/no-drop-on-a-guess.md)
 - [A timer for small jobs, and no tally on their path](decisions/no-tally-on-the-path.md)
 - [Which old programs may run beside this release](decisions/old-programs.md)
+- [One clock for means that are stamped at their end](decisions/one-clock.md)
+- [One evaluator in Python](decisions/one-evaluator.md)
 - [One verdict for each file of a load](decisions/one-verdict-for-each-file.md)
 - [Refusing overload at the door](decisions/overload.md)
 - [A parent budget for all memory pools](decisions/parent-budget.md)
@@ -162,6 +165,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [When a file's cells were observed](decisions/times-of-observation.md)
 - [Counting a job's bytes once](decisions/traffic-ledger.md)
 - [Transposing an ingest through a scratch file](decisions/transposing.md)
+- [True labels in Python](decisions/true-labels.md)
 - [What a node may believe of its disks](decisions/trusting-disks.md)
 - [Users and rights live in the catalog, and the log checks every write](decisions/users-in-the-catalog.md)
 - [Loading the Vector API](decisions/vector-module.md)
@@ -240,6 +244,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [B8. A join during a drain made the seat plan weaker](bugs/b08-join-during-drain.md)
 - [B9. A busy leader that could send but not hear went on leading](bugs/b09-deaf-leader.md)
 - [B10: a passing read error erased intact pieces](bugs/b10-read-errors-erased-pieces.md)
+- [B1001: cells that were opened again were refused as an expired job](bugs/b1001-expired-export-id.md)
 - [B102: positions in unknown units were taken for degrees north and east](bugs/b102-unknown-units-of-positions.md)
 - [B1020: the manual's cold backup had no cells, and restoring it erased them](bugs/b1020-cold-backup-without-disks.md)
 - [B1021: a cut-off node delivered nothing after one disk was away](bugs/b1021-lost-disk-stops-delivery.md)
@@ -249,15 +254,44 @@ How each bug showed, what caused it, and how it was fixed.
 - [B1025: the advice for another federation's pieces went round for ever](bugs/b1025-advice-for-foreign-pieces.md)
 - [B103: HDF5 text of a named type was passed over](bugs/b103-text-of-named-types.md)
 - [B104: more GRIB2 fields of one name replaced each other](bugs/b104-grib-namesakes.md)
+- [B1040: End-stamped means met their neighbour's weight, mask or position](bugs/b1040-end-stamps-meet-neighbours.md)
+- [B1041: Members named by text were mixed up](bugs/b1041-members-mixed-up.md)
+- [B1042: `interp` ignored arithmetic on its targets](bugs/b1042-interp-targets.md)
+- [B1043: a file or a save after an ingest was right at no version](bugs/b1043-file-of-no-version.md)
+- [B1044: arithmetic on groups ignored the selected months](bugs/b1044-selected-months-ignored.md)
+- [B1045: A period that a shift had emptied got the first period's values](bugs/b1045-emptied-period-copies-the-first.md)
+- [B1046: a dimension without a coordinate paired each level with itself](bugs/b1046-invented-index.md)
+- [B1047, B1141: a saved map met half of its own grid](bugs/b1047-saved-map-half-the-globe.md)
+- [B1048: `polyfit` and `interp` overflowed 292 years from their origin](bugs/b1048-distant-years-overflow.md)
+- [B1049: `assign_coords` without an index was ignored](bugs/b1049-new-coordinates-ignored.md)
 - [B105: the outer rows of a fine Gaussian grid were misplaced](bugs/b105-gaussian-latitudes.md)
+- [B1050: one expression mixed two versions](bugs/b1050-expression-of-two-versions.md)
+- [B1051, B1140: a dataset did not align with its own file](bugs/b1051-rounded-labels.md)
+- [B1052: changes in place were dropped](bugs/b1052-changes-in-place.md)
+- [B1053: a day that is not stored had no rain](bugs/b1053-absent-day.md)
+- [B1054: an assigned weight counted once for each cell](bugs/b1054-assigned-weights.md)
+- [B1055: ten small answers unlike xarray's](bugs/b1055-small-answers.md)
+- [B1056: a slice across the seam lost its columns to a mask](bugs/b1056-slice-across-the-seam.md)
+- [B1057: One date picked two steps of end-stamped means](bugs/b1057-one-date-two-steps.md)
+- [B1058: A computed climatology was written out for every step](bugs/b1058-local-array-written-out.md)
+- [B1059: Reductions of seconds came in nanoseconds](bugs/b1059-seconds-become-nanoseconds.md)
 - [B106: a variable was given another's lead time, time or positions](bugs/b106-coordinates-of-another-variable.md)
+- [B1060: A running standard deviation with `min_periods` stalled the client](bugs/b1060-rolling-spread-stalls.md)
+- [B1061: Three everyday spellings ended in inner errors](bugs/b1061-inner-errors.md)
 - [B107: running totals were taken if their bounds were on the lead times](bugs/b107-bounds-on-lead-times.md)
 - [B108: a late `compaction` or `splitting` setting undid a newer one](bugs/b108-late-settings.md)
 - [B1081: a `noleap` February mean landed on 29 February](bugs/b1081-noleap-mean-on-29-february.md)
+- [B1082: a table with levels was sized as if each visit had a row](bugs/b1082-table-sized-by-visits.md)
 - [B109: a node that missed an upgrade numbered versions in its own way after a recovery](bugs/b109-recovery-at-an-older-node.md)
 - [B11: `status` overlooked a dead disk](bugs/b11-dead-disk-unnoticed.md)
 - [B1100: `dataset create` through an earlier node dropped the calendar and the bounds](bugs/b1100-create-at-an-earlier-node.md)
 - [B1102: a dataset that was created before `upgrade finalize` lost its labels](bugs/b1102-labels-cut-before-finalize.md)
+- [B1103: members and leads of release 0.3.0's datasets paired by their numbers](bugs/b1103-members-paired-by-number.md)
+- [B1104: a match paired 1000 hPa with 1000 Pa](bugs/b1104-match-pairs-bare-levels.md)
+- [B1105: a monthly save ended in cftime's ValueError](bugs/b1105-save-of-kept-steps.md)
+- [B1142: a swath's longitudes followed its first granule](bugs/b1142-swath-longitudes.md)
+- [B1143: files, saves and submitted jobs passed over infinities](bugs/b1143-infinities-passed-over.md)
+- [B1144: A cast to a shorter float did not round on the nodes](bugs/b1144-narrow-cast-ignored.md)
 - [B1145: one flipped bit in `origin` kept a sound disk out](bugs/b1145-rotten-origin.md)
 - [B1146: a node without disks was never made up for](bugs/b1146-node-without-disks-not-made-up-for.md)
 - [B1147: an earlier client stored fill values in a finalized federation](bugs/b1147-earlier-readers-ingest.md)
@@ -268,6 +302,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [B1152: a second process erased pieces on a node's disks](bugs/b1152-two-processes-on-one-disk.md)
 - [B1157: a sound voter was taken for an old copy](bugs/b1157-sound-voter-taken-for-old.md)
 - [B116: a command whose every try was reset after some seconds never ended](bugs/b116-slow-resets-never-timed-out.md)
+- [B1160: One expression counted end-stamped means in two months](bugs/b1160-end-stamped-months-shift.md)
 - [B117: `cluster start-node` waited 90 s for a node that could not catch up](bugs/b117-start-node-waited-in-vain.md)
 - [B1170: a step on 29 February was dropped though it had values](bugs/b1170-steps-with-values-dropped.md)
 - [B1171: a copy through Python had its means a period late](bugs/b1171-python-copy-a-period-late.md)
@@ -282,13 +317,28 @@ How each bug showed, what caused it, and how it was fixed.
 - [B1180: each 29 February of `noleap` data was shown as a gap](bugs/b1180-leap-day-shown-as-gap.md)
 - [B12: a copy that could not be opened still counted](bugs/b12-unreadable-copy-counted.md)
 - [B1200: one federation's operator's token was sent to another's nodes](bugs/b1200-operator-token-to-another-federation.md)
+- [B1204: a loaded result pickled with its user's token](bugs/b1204-token-in-loaded-result.md)
 - [B122: a node could not write while the catalog was busy, and its drain never ended](bugs/b122-learner-lost-its-leader.md)
 - [B1220: a recovery adopted pieces that only the page cache had](bugs/b1220-pieces-only-in-the-page-cache.md)
+- [B1223: `recover --restored` was refused for a leader that had just died](bugs/b1223-recovery-refused-for-a-dead-leader.md)
 - [B123: a drain was called stuck on a whole federation](bugs/b123-drain-called-stuck.md)
 - [B1240: a join whose node never started could not be taken back](bugs/b1240-abandoned-join.md)
 - [B1242: callers with `create=True` refused each other](bugs/b1242-racing-creators.md)
+- [B1243: a restored dataset's waiting ingests were not compacted](bugs/b1243-restored-dataset-not-compacted.md)
+- [B1260: a place, a row or stations were matched at 0 N 0 E](bugs/b1260-matched-at-zero.md)
 - [B1261: a daily save erased the days before it](bugs/b1261-daily-save-erases.md)
+- [B1262: a matched map's `lat` ran against its values](bugs/b1262-matched-map-upside-down.md)
+- [B1263: a matched condition had three meanings where it had no partner](bugs/b1263-condition-without-partner.md)
+- [B1264: days beyond the gauges were partners with no rain](bugs/b1264-partners-beyond-the-data.md)
+- [B1265: the two operands of one `-` were of two versions](bugs/b1265-operands-of-two-versions.md)
+- [B1266: `store.query` lost half of a globe from 0 to 360](bugs/b1266-written-job-half-the-globe.md)
+- [B1267: A refresh kept days that had been deleted](bugs/b1267-refresh-keeps-deleted-days.md)
+- [B1268: a matched season gained nine months](bugs/b1268-matched-season.md)
+- [B1269: After `isel`, a matched mask was fetched whole](bugs/b1269-mask-fetched-whole.md)
 - [B127: a granule whose name was garbled was said to be deleted](bugs/b127-garbled-argument.md)
+- [B1270: A match without partners gave no warning after an everyday step](bugs/b1270-match-without-warning.md)
+- [B1271: Threads left xarray's options off, and warnings muted](bugs/b1271-threads-change-options.md)
+- [B1272: a bootstrap counted each day once](bugs/b1272-repeated-labels.md)
 - [B13: a leader whose disk hung went on leading](bugs/b13-hung-leader-disk.md)
 - [B130: a node could not write while its source knew no leader, and the catalog was busy](bugs/b130-source-without-a-leader.md)
 - [B1301: a first save that failed over forgot a halo that had been confirmed](bugs/b1301-first-save-forgot-a-halo.md)
@@ -316,8 +366,16 @@ How each bug showed, what caused it, and how it was fixed.
 - [B1365: parts of two granules got one file name](bugs/b1365-parts-with-one-name.md)
 - [B137: running totals without any bounds pass for sums over each step (open)](bugs/b137-sums-without-bounds.md)
 - [B138: after an upgrade, one node acknowledged a setting that the others refused](bugs/b138-count-of-settings-behind.md)
+- [B1380: a `dir` from a snapshot was not seen to be older than its disks](bugs/b1380-snapshot-of-dir.md)
+- [B1381: a dead disk passed for a full one](bugs/b1381-dead-disk-passed-for-full.md)
+- [B1382: flags, or a change of units, passed for proof that a gauge was a copy](bugs/b1382-flags-proved-a-copy.md)
 - [B14: one hung disk stopped all ingests](bugs/b14-hung-disk-stops-ingests.md)
 - [B142: the estimate of a join's lists of steps refused a job that fits](bugs/b142-estimate-refused-a-job-that-fits.md)
+- [B1420: a user's function was called again, with later values](bugs/b1420-function-called-again.md)
+- [B1421: a rebuilt result had only the old steps](bugs/b1421-rebuilt-with-old-steps.md)
+- [B1422: `to_job()` gave the job of another expression](bugs/b1422-job-of-another-expression.md)
+- [B1423: a saved ratio could not be refreshed once a divisor was 0](bugs/b1423-saved-ratio-was-stuck.md)
+- [B1424: a month between two `datetime.date`s could not be saved](bugs/b1424-month-between-two-dates.md)
 - [B143: `dataset alter` counted failed nodes as progress](bugs/b143-failed-nodes-counted-as-progress.md)
 - [B144: a method over lead times hid running totals](bugs/b144-method-over-lead-times.md)
 - [B145: a quantile that lacked a tile outlasted its timeout](bugs/b145-quantile-outlasted-its-timeout.md)
@@ -806,6 +864,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [S7: a log appender ended, and its leader then ignored that voter's term](bugs/s7-appender-ended.md)
 - [S8: the pieces that nodes made were not verified](bugs/s8-pieces-not-verified.md)
 - [S9: oversized pieces stayed unavailable](bugs/s9-oversized-pieces.md)
+- [A saved surface variable gained the others' levels](bugs/saved-variable-gained-levels.md)
 - [A second reading of backups, restores, summaries and bulk ingests](bugs/second-reading.md)
 - [Two lapses of determinism in the simulation](bugs/simulation-determinism.md)
 - [The watchdog adds carriers slowly](bugs/slow-carriers.md)
