@@ -80,4 +80,4 @@ def test_a_table_with_levels_is_sized_by_its_cells(mirror, tmp_path):
     load(mirror.cluster, "ku", granule, tiles=None)
     job = {"from": "ku", "time": ["2000-01-01", "2000-01-02"], "for_each": {"bin": "0..175"}}
     job |= {"group": EACH | {"by": {"bin": "each"}}, "compute": {"dbz": "max(ku.dbz)"}}
-    assert mirror.cluster.json("explain", mirror.write(job))["result_bytes"] == 100 * 176 * 8
+    assert mirror.cluster.json("explain", mirror.write(job))["bytes"]["result"] == 100 * 176 * 8

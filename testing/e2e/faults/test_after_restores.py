@@ -8,8 +8,8 @@ from harness.cluster import concurrently, eventually
 from harness.known import load, within, write_globe
 
 
-def test_a_restored_dataset_is_compacted(federation, tmp_path):
-    cluster = federation(1, 1).cluster
+def test_a_restored_dataset_is_compacted(start_federation, tmp_path):
+    cluster = start_federation(1, 1).cluster
     cluster.json("compaction", quiet="1h")
     load(cluster, "rain", write_globe(tmp_path / "rain.nc", 30))
     for hour in range(1, 12):
@@ -21,8 +21,8 @@ def test_a_restored_dataset_is_compacted(federation, tmp_path):
     assert within(20, lambda: cluster.json("compaction")["batches_replaced"]), "Nothing was compacted."
 
 
-def test_a_recovery_is_not_refused_for_a_leader_that_has_just_died(federation):
-    cluster = federation(1, 3, heap="384m").cluster
+def test_a_recovery_is_not_refused_for_a_leader_that_has_just_died(start_federation):
+    cluster = start_federation(1, 3, heap="384m").cluster
     for _ in range(3):
         cluster.await_full_replication()
         leader = eventually(

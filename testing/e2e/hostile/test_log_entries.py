@@ -22,7 +22,7 @@ def create(name, like, **changes):
     for field in changes:
         dataset.ClearField(field)
     dataset.MergeFrom(model.DatasetProto(name=name, **changes))
-    return client.CreateRequest(id=new_id(), dataset=dataset, **WAIT)
+    return client.CreateRequest(id=new_id(), dataset=dataset, reader="CHECKED", **WAIT)
 
 
 def test_a_granule_whose_name_every_batch_would_repeat(bare, track, assert_healthy):

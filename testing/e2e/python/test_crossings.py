@@ -288,7 +288,8 @@ def test_whole_days_between_two_dates_can_be_saved(store, data):
     np.testing.assert_allclose(saved.v.values, data["rain"].v.sel(time=days).values)
 
 
-@pytest.mark.parametrize("step", [lambda x: x.roll(lon=2).mean("time"), lambda x: x.shift(time=1).mean("lon")])
-def test_no_job_is_given_that_lacks_a_step(store, step):
+def test_no_job_is_given_that_lacks_a_step(store, data):
     with pytest.raises(tx.Refused, match="cannot label"):
-        step(store["rain"].v).to_job()
+        store["rain"].v.roll(lon=2).mean("time").to_job()
+    shifted = store.query(store["rain"].v.shift(time=1).mean("lon").to_job())
+    np.testing.assert_allclose(shifted.v.squeeze().values, data["rain"].v.shift(time=1).mean("lon").values, rtol=1e-6)
