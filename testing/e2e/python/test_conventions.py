@@ -209,6 +209,10 @@ def test_times_may_have_a_zone(store):
     store.ingest("zoned", days().assign_coords(time=DAYS.tz_localize("Asia/Tokyo")), create=True)
     np.testing.assert_array_equal(store["zoned"].coords["time"], DAYS - pd.Timedelta("9h"))
     assert store["zoned"].sel(time=DAYS.tz_localize("Asia/Tokyo")[1]).coords["time"].size == 1
+    second = DAYS.tz_localize("Asia/Tokyo")[1]
+    for text in second.isoformat(timespec="minutes"), second.tz_convert("UTC").strftime("%Y-%m-%dT%H:%MZ"):
+        assert store["zoned"].sel(time=slice(text, second)).coords["time"].size == 1
+        assert store["zoned"].sel(time=text, method="nearest").coords["time"] == second.tz_convert(None)
 
 
 @pytest.mark.usefixtures("command_on_path")

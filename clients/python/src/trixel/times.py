@@ -107,6 +107,22 @@ def period_of(label: object, calendar: str) -> tuple[int, int]:
     raise bad_argument(f"{label!r} is not a time. Give a datetime, or text such as '2015' or '2015-03-01T06:00'.")
 
 
+def without_zone(label: Any) -> Any:
+    """A time or a slice of times that names its zone, in UTC as stored times are. Anything else stays as it is."""
+    if isinstance(label, slice):
+        return slice(without_zone(label.start), without_zone(label.stop), label.step)
+    if isinstance(label, datetime.datetime) and label.tzinfo is not None:
+        return label.astimezone(datetime.UTC).replace(tzinfo=None)
+    if isinstance(label, str) and (parts := _ISO.fullmatch(label.strip())):
+        if not parts[8]:
+            return label.strip().removesuffix("Z")
+        start, end = period_of(label, STANDARD)
+        unit: Any = {HOUR: "h", MINUTE: "m", SECOND: "s"}.get(end - start, "ms")
+        if start % (end - start) == 0:
+            return str(np.datetime_as_string(np.datetime64(start, "ms"), unit))
+    return label
+
+
 def _period_of_text(parts: re.Match[str], calendar: str) -> tuple[int, int]:
     fields = [int(field) for field in parts.groups()[:6] if field is not None]
     fraction, offset_hours, offset_minutes = parts.groups()[6:]

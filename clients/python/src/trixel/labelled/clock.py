@@ -161,7 +161,7 @@ def _selected(step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]
     settings, time = {key: each for key, each in options.items() if key == "drop"}, name_in(x)
     labels = dict(options.get("indexers") or next(iter(others), None) or {})
     labels |= {key: each for key, each in options.items() if key not in ("drop", "indexers")}
-    label = labels.pop(time, None)
+    label = times.without_zone(given := labels.pop(time, None))
     is_plain = len(others) < 2 and labels.keys().isdisjoint({"method", "tolerance"})
     if is_plain and isinstance(label, slice | str) and (own := _labels(x)) is not None and not own.ndim:
         # A step that was picked has no index, so xarray would make one of its stamp.
@@ -170,7 +170,9 @@ def _selected(step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]
                 return step([x, labels], settings) if labels else x
         raise bad_job(f"No time is selected: the step that was picked counts in another period than {label!r}.")
     if not (is_plain and isinstance(label, slice | str) and time in x.indexes and time in x.dims):
-        return step([x, *others], options)
+        if label is given or len(others) > 1:
+            return step([x, *others], options)
+        return step([x], {**settings, **labels, time: label})
     if isinstance(label, slice):
         label = slice(_as_end(label.start), _as_end(label.stop), label.step)
     if _labels(x) is None:
