@@ -62,13 +62,15 @@ class NoTable:
 class _Checked:
     def __init__(self, table: Table, lacking: Mapping[str, Collection[str]]) -> None:
         self._table, self._lacking = table, lacking
+        self._header: Header | None = None
 
     def begin(self, header: Header) -> None:
         self._header = header
         self._table.begin(replace(header, lacking=self._lacking))
 
     def write(self, first_group: int, entries: Sequence[Values]) -> None:
-        self._header.check(entries)
+        if self._header:
+            self._header.check(entries)
         self._table.write(first_group, entries)
 
 
