@@ -378,6 +378,9 @@ How each bug showed, what caused it, and how it was fixed.
 - [B1424: a month between two `datetime.date`s could not be saved](bugs/b1424-month-between-two-dates.md)
 - [B143: `dataset alter` counted failed nodes as progress](bugs/b143-failed-nodes-counted-as-progress.md)
 - [B144: a method over lead times hid running totals](bugs/b144-method-over-lead-times.md)
+- [B1440: a snapshot of `dir` that was restored twice erased the later cells](bugs/b1440-snapshot-restored-twice.md)
+- [B1441 and B1442: zones and dates were taken in the standard calendar](bugs/b1441-zones-and-dates-in-other-calendars.md)
+- [B1443: a saved ratio was still stuck if its division was in a stage](bugs/b1443-staged-ratio-was-stuck.md)
 - [B145: a quantile that lacked a tile outlasted its timeout](bugs/b145-quantile-outlasted-its-timeout.md)
 - [B15: one hung source stopped repair](bugs/b15-hung-source-stops-repair.md)
 - [B16: write errors outlasted their cause](bugs/b16-write-errors-outlast-their-cause.md)

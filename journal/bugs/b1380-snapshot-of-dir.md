@@ -16,6 +16,6 @@
 
 **Cost.** A small durable file is replaced in `dir` once or twice a second while listed disks are written. An idle node writes nothing more.
 
-**What is left.** A node that ends within a second of its first write after the snapshot has not recorded that write.
+**What is left.** A node that ends within a second of its first write after the snapshot has not recorded that write. Nor has one whose `dir` was full meanwhile.
 
 **Test.** `test_recover_names_what_is_gone_and_the_later_folder_still_has_it[True]`.

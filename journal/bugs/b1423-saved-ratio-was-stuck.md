@@ -9,6 +9,6 @@
 **Fix.** If a masked save is refused, it is sent again without the masks that only keep out infinities. The search for infinities is still made on the user's formula.
 Always leaving those masks out was the other choice, but would have stranded the saves that were masked from the start.
 
-**What is left.** A formula with two divisions, of which one was masked from the start, still needs a new name.
+**What is left.** A formula with two divisions, of which one was masked from the start, still needs a new name. So do `//` and `%`.
 
 **Test.** `test_a_save_goes_on_with_the_mask_that_a_later_period_needs`.

@@ -45,10 +45,13 @@ def test_recover_names_what_is_gone_and_the_later_folder_still_has_it(tmp_path, 
         cluster.call("compaction", on=True, quiet="1s", many=4).succeeded()
         eventually(lambda: not backed_up & segments(), "the compacted pieces are erased")
 
+        shutil.copytree(tmp_path / "backup", tmp_path / "again", symlinks=True)
         gone = restore("backup", aside="later")["gone"]
         assert [loss["dataset"] for loss in gone] == ["rain"] * len(files)
         eventually(lambda: cluster.times_logged("older than its disks"), "the node warns")
         time.sleep(2 * SWEEP_SECONDS)
+        restore("again", aside="first")
+        time.sleep(3 * SWEEP_SECONDS)
 
         assert restore("later", aside="earlier")["gone"] == []
         cluster.call("run", job, "-o", tmp_path / "after.csv").succeeded()

@@ -1,5 +1,6 @@
-"""Where the Python client still goes by an end stamp, or keeps a match's warning back."""
+"""Where the Python client still goes by an end stamp or an earlier index, or keeps a warning back."""
 
+import contextlib
 import warnings
 
 import numpy as np
@@ -45,3 +46,13 @@ def test_a_match_in_a_stage_warns_of_absent_partners(store):
     with warnings.catch_warnings(record=True, action="always") as caught:
         (rain - clear.mean("time")).max().compute()
     promise(any(each.category is tx.CoverageWarning for each in caught), "no warning")
+
+
+@known_bug("B1444")
+def test_the_size_of_an_earlier_index_does_not_meet_later_steps(store):
+    ones = xr.ones_like(grid(1, ["v"], [0, 10], [0, 10], time=EDGES))
+    store.ingest("ones", ones.isel(time=[0, 1]), create=True)
+    mean = (x := store["ones"].v).sum() / x.time.to_index().size
+    store.ingest("ones", ones.isel(time=[2, 3]))
+    with contextlib.suppress(tx.Refused):
+        promise(float(mean) == 4, mean)

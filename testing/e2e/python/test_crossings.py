@@ -264,6 +264,7 @@ def test_a_formula_of_old_labels_keeps_no_new_step_out(store, data):
     ("name", "bare", "masked"),
     [
         ("ratio", lambda y: 2 / y, lambda y: 2 / y.where(y != 0)),
+        ("staged_ratio", lambda y: (2 / y).max("lon"), lambda y: (2 / y.where(y != 0)).max("lon")),
         ("logarithm", np.log, lambda y: np.log(y.where(y > 0))),
     ],
 )
@@ -286,6 +287,15 @@ def test_whole_days_between_two_dates_can_be_saved(store, data):
     days = slice(datetime.date(2020, 1, 2), datetime.date(2020, 1, 5))
     saved = store["rain"].v.sel(time=days).resample(time="1D").max().save("between_dates")
     np.testing.assert_allclose(saved.v.values, data["rain"].v.sel(time=days).values)
+
+
+def test_dates_and_zones_are_in_a_models_calendar(store, data):
+    days = xr.date_range("2004-02-25", periods=10, calendar="360_day", use_cftime=True)
+    store.ingest("model", xr.ones_like(data["rain"]).assign_coords(time=days), create=True)
+    x = store["model"].v
+    assert x.sel(time=slice("2004-03-01T00:00+09:00", "2004-03-02T00:00+09:00")).count().compute() == 16
+    between = x.sel(time=slice(datetime.date(2004, 3, 1), datetime.date(2004, 3, 3)))
+    assert between.resample(time="1D").max().save("model_days").v.count().compute() == 48
 
 
 def test_no_job_is_given_that_lacks_a_step(store, data):

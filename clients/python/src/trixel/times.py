@@ -107,19 +107,19 @@ def period_of(label: object, calendar: str) -> tuple[int, int]:
     raise bad_argument(f"{label!r} is not a time. Give a datetime, or text such as '2015' or '2015-03-01T06:00'.")
 
 
-def without_zone(label: Any) -> Any:
+def without_zone(label: Any, calendar: str) -> Any:
     """A time or a slice of times that names its zone, in UTC as stored times are. Anything else stays as it is."""
     if isinstance(label, slice):
-        return slice(without_zone(label.start), without_zone(label.stop), label.step)
+        return slice(without_zone(label.start, calendar), without_zone(label.stop, calendar), label.step)
     if isinstance(label, datetime.datetime) and label.tzinfo is not None:
         return label.astimezone(datetime.UTC).replace(tzinfo=None)
     if isinstance(label, str) and (parts := _ISO.fullmatch(label.strip())):
         if not parts[8]:
             return label.strip().removesuffix("Z")
-        start, end = period_of(label, STANDARD)
-        unit: Any = {HOUR: "h", MINUTE: "m", SECOND: "s"}.get(end - start, "ms")
+        start, end = period_of(label, calendar)
+        unit = {HOUR: "hours", MINUTE: "minutes", SECOND: "seconds"}.get(end - start, "milliseconds")
         if start % (end - start) == 0:
-            return str(np.datetime_as_string(np.datetime64(start, "ms"), unit))
+            return date_of(start, calendar).isoformat(timespec=unit)
     return label
 
 

@@ -161,7 +161,7 @@ def _selected(step: Step, x: Any, others: Sequence[Any], options: dict[str, Any]
     settings, time = {key: each for key, each in options.items() if key == "drop"}, name_in(x)
     labels = dict(options.get("indexers") or next(iter(others), None) or {})
     labels |= {key: each for key, each in options.items() if key not in ("drop", "indexers")}
-    label = times.without_zone(given := labels.pop(time, None))
+    label = times.without_zone(given := labels.pop(time, None), _calendar_of(x, time))
     is_plain = len(others) < 2 and labels.keys().isdisjoint({"method", "tolerance"})
     if is_plain and isinstance(label, slice | str) and (own := _labels(x)) is not None and not own.ndim:
         # A step that was picked has no index, so xarray would make one of its stamp.
@@ -189,14 +189,19 @@ def _as_end(label: Any) -> Any:
     return dates(label).values[()] if isinstance(label, xr.DataArray) and not label.ndim else label
 
 
+def _calendar_of(x: Any, time: Hashable) -> str:
+    """The one in which a job counts these times."""
+    calendar: str = getattr(x.indexes.get(time), "calendar", times.STANDARD)
+    return calendar if calendar in ("360_day", "all_leap") else times.STANDARD
+
+
 def _ends(x: Any, label: slice | str) -> tuple[int | None, int | None] | None:
     def period(end: Any) -> tuple[int, int] | tuple[None, None]:
         # To xarray a date is its midnight.
         end = datetime.datetime.combine(end, datetime.time()) if type(end) is datetime.date else end
         return (None, None) if end is None else times.period_of(end, calendar)
 
-    calendar: str = getattr(x.indexes["time"], "calendar", times.STANDARD)
-    calendar = calendar if calendar in ("360_day", "all_leap") else times.STANDARD
+    calendar = _calendar_of(x, "time")
     first, last = (label.start, label.stop) if isinstance(label, slice) else (label, label)
     with suppress(Refused):
         return period(first)[0], period(last)[1]

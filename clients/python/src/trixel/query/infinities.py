@@ -95,6 +95,8 @@ def unmasked(query: Query) -> Query:
                 return replace(node, arguments=(x, bare(y, "!=")))
             case Call(function="log", arguments=[x]):
                 return replace(node, arguments=(bare(x, "!=", ">"),))
+            case Variable(content=Expression() as content):
+                return replace(node, content=rewrite(content, unmask))
         return node
 
     return query.map(lambda entry: rewrite(entry, unmask))

@@ -54,7 +54,7 @@ def select(query: Query, labels: Mapping[str, Any], coverage: Coverage) -> Query
 
 def _end_of_slice(cells: Cells, label: Any, coverage: Coverage) -> Any:
     """pandas ends at a date's midnight. If every step is at one, the whole day is the same, and can be saved."""
-    if type(label) is datetime.date and _single_time(cells, label.isoformat(), coverage) is None:
+    if type(label) is datetime.date and not _has_only_multiples(cells, times.DAY, coverage):
         return datetime.datetime.combine(label, datetime.time())
     return label
 
@@ -65,12 +65,17 @@ def _single_time(cells: Cells, label: Any, coverage: Coverage) -> int | None:
     start, end = times.period_of(label, shape.calendar)
     if not isinstance(label, str):
         return start if end == start + 1 else None
-    if shape.is_swath or shape.is_noleap or shape.calendar != times.STANDARD or end - start > times.DAY:
+    if shape.is_noleap or shape.calendar != times.STANDARD or end - start > times.DAY:
         return None
-    if isinstance(cells.source, Stored) and not len(coverage.steps(cells.source, ())):
-        return None
+    return start if _has_only_multiples(cells, end - start, coverage) else None
+
+
+def _has_only_multiples(cells: Cells, millis: int, coverage: Coverage) -> bool:
+    """Whether it has steps, and each is at a multiple of so long a time."""
+    if cells.source.shape.is_swath or (isinstance(cells.source, Stored) and not len(coverage.steps(cells.source, ()))):
+        return False
     steps = limits.steps_in(cells, (), coverage)
-    return None if steps is None or (steps % (end - start)).any() else start
+    return steps is not None and not (steps % millis).any()
 
 
 def _unwrapped(label: Any) -> Any:

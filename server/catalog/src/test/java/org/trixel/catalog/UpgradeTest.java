@@ -53,13 +53,13 @@ class UpgradeTest {
             } finally {
                 older.shutdownNow().awaitTermination();
             }
-            assertThatThrownBy(() -> catalog.requireFormat(Feature.RACKS, "Flying", TIMEOUT))
+            assertThatThrownBy(() -> catalog.requireFormat(Feature.PRESENT_READERS, "Flying", TIMEOUT))
                     .hasMessageContainingAll("Flying needs", "trixel upgrade finalize");
 
             nodes.start("c1");
             nodes.awaitReady(nodes.names());
             assertThat(catalog.finalizeUpgrade(TIMEOUT).getFormat()).isEqualTo(StateFormat.NEWEST);
-            nodes.catalog("b1").requireFormat(Feature.RACKS, "Flying", TIMEOUT);
+            nodes.catalog("b1").requireFormat(Feature.PRESENT_READERS, "Flying", TIMEOUT);
             String late = catalog.view().snapshotId(nodes.ingest("a1", 1));
 
             nodes.stop("c1");

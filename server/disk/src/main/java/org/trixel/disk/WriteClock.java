@@ -57,10 +57,12 @@ final class WriteClock {
         return ticks;
     }
 
-    /** To be called before that copy is overwritten. */
+    /** To be called before that copy is overwritten. It is never lowered, since the folder may be restored again. */
     synchronized void compareWith(long ticksOfDisk) throws IOException {
         if (ticksOfDisk > ticks) {
             olderFolder.set();
+            DurableFiles.write(file, Longs.toByteArray(ticksOfDisk));
+            ticks = ticksOfDisk;
         }
     }
 }
